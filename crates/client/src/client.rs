@@ -2,15 +2,14 @@
 
 use std::cmp::min_by_key;
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use meterchain_abi::Abi;
-use meterchain_platform::{SystemClock, WallClock};
-use meterchain_types::{Hash, Name, SLOT_DURATION_US, get_slot};
+use meterchain_types::{Hash, Name};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -28,8 +27,6 @@ const SELECTION_TIMEOUT: Duration = Duration::from_secs(30);
 const SELECTION_WINDOW: Duration = Duration::from_millis(200);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// A final block's age does not include the time that it took to become final.
-const CLOCK_TOLERANCE_SLOTS: i64 = 4;
 
 /// A client of one chain. It never uses a node of another chain, and never reads from a lower
 /// height than that of an earlier answer.
@@ -44,8 +41,6 @@ pub struct Client {
     selected_index: AtomicUsize,
     /// The height and the id of the final block at [`Self::select_node`].
     selected_block: Mutex<Option<(u64, Hash)>>,
-    /// The chain's time less the local clock.
-    clock_offset_slots: AtomicI64,
     has_stale_answer: AtomicBool,
 }
 
@@ -71,7 +66,6 @@ impl Client {
             nodes,
             selected_index: AtomicUsize::new(0),
             selected_block: Mutex::default(),
-            clock_offset_slots: AtomicI64::new(0),
             has_stale_answer: AtomicBool::new(false),
         })
     }
@@ -137,7 +131,7 @@ impl Client {
         self.select_index(index);
         self.view.record_height(status.final_height);
         *self.lock_selected_block() = Some((status.final_height, status.final_block_id));
-        self.adjust_clock(&status);
+        (self.view).adjust_clock(status.final_slot, status.ready.then_some(status.age_ms));
         Ok(status)
     }
 
@@ -160,17 +154,6 @@ impl Client {
         }
     }
 
-    /// A stale node's final slot is only a lower bound of the chain's time.
-    fn adjust_clock(&self, status: &NodeStatus) {
-        let age_ms = status.ready.then_some(status.age_ms);
-        let age_slots = age_ms.unwrap_or(0) / (SLOT_DURATION_US / 1_000);
-        let offset_slots = (status.final_slot.saturating_add(age_slots))
-            .checked_signed_diff(get_slot(SystemClock.now_us()))
-            .filter(|offset| *offset > 0 || age_ms.is_some() && *offset < -CLOCK_TOLERANCE_SLOTS);
-        self.clock_offset_slots
-            .store(offset_slots.unwrap_or(0), Ordering::Relaxed);
-    }
-
     /// Returns the node that the next request goes to first.
     pub fn get_selected_node(&self) -> &NodeClient {
         &self.nodes[self.get_selected_index()]
@@ -184,10 +167,9 @@ impl Client {
         self.selected_index.store(index, Ordering::Relaxed);
     }
 
-    /// Returns the slot by the local clock, corrected by the chain's time at [`Self::select_node`].
+    /// Returns the slot by the local clock, corrected by the chain's time in the latest answer.
     pub fn get_current_slot(&self) -> u64 {
-        get_slot(SystemClock.now_us())
-            .saturating_add_signed(self.clock_offset_slots.load(Ordering::Relaxed))
+        self.view.get_current_slot()
     }
 
     /// Returns whether any read was answered by a stale node, because no other could answer.

@@ -63,6 +63,7 @@ async fn answer_request(State(script): State<Arc<Mutex<Script>>>, request: Reque
     }
     let (chain_id, height) = (Hash([script.chain_byte; 32]), script.height);
     let block_id = Hash([script.branch_byte; 32]);
+    let slot = get_slot(SystemClock.now_us()).saturating_add_signed(script.clock_offset_slots);
     let min_height = (request.headers().get("meterchain-min-height"))
         .map_or(0, |value| value.to_str().unwrap().parse().unwrap());
     let create_header = |height: u64| {
@@ -91,7 +92,7 @@ async fn answer_request(State(script): State<Arc<Mutex<Script>>>, request: Reque
         "/v1/status" => json!({
             "ready": !script.is_stale,
             "final_height": height,
-            "final_slot": get_slot(SystemClock.now_us()).saturating_add_signed(script.clock_offset_slots),
+            "final_slot": slot,
             "final_block_id": block_id,
             "max_protocol_version": 3,
             "state_root": Hash::ZERO,
@@ -130,6 +131,8 @@ async fn answer_request(State(script): State<Arc<Mutex<Script>>>, request: Reque
     let headers = [
         ("meterchain-chain-id", chain_id.to_string()),
         ("meterchain-height", height.to_string()),
+        ("meterchain-slot", slot.to_string()),
+        ("meterchain-age-ms", 0.to_string()),
         ("meterchain-stale", script.is_stale.to_string()),
     ];
     (status, headers, Json(body)).into_response()

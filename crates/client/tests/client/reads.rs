@@ -104,6 +104,28 @@ async fn time_comes_from_a_fresh_node_and_not_from_a_halted_one() {
 }
 
 #[tokio::test]
+async fn time_follows_fresh_answers_while_block_time_returns_to_the_clock() {
+    const DAY_SLOTS: i64 = 172_800;
+    let node = MockNode::start(Script::default()).await;
+    let client = Client::new([&node.url]).unwrap();
+    for (offset_days, is_stale, expected_days) in [(2, false, 2), (1, false, 1), (0, true, 1)] {
+        *node.edit_script() = Script {
+            height: 3_i64.abs_diff(offset_days),
+            clock_offset_slots: offset_days * DAY_SLOTS,
+            is_stale,
+            ..Script::default()
+        };
+        client
+            .request_any(|node| node.get_json::<serde_json::Value>("/v1/accounts/a"))
+            .await
+            .unwrap();
+        let offset =
+            (client.get_current_slot()).checked_signed_diff(get_slot(SystemClock.now_us()));
+        assert_eq!((offset.unwrap() + DAY_SLOTS / 2) / DAY_SLOTS, expected_days);
+    }
+}
+
+#[tokio::test]
 async fn stale_node_of_another_branch_answers_no_read() {
     let ([live, stale], client) = start_nodes().await;
     *stale.edit_script() = Script {
