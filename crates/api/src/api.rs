@@ -88,6 +88,16 @@ impl Api {
         self.0.is_connected.store(is_connected, Ordering::Relaxed);
     }
 
+    /// Sets, once, the function that returns whether the node is a producer that is not cut off.
+    pub fn set_mesh_check(&self, is_connected: Box<dyn Fn() -> bool + Send + Sync>) {
+        self.0.mesh_check.get_or_init(|| is_connected);
+    }
+
+    /// Returns whether later final blocks may exist than the last published one.
+    pub fn is_stale(&self) -> bool {
+        self.0.get_head().is_stale()
+    }
+
     /// Sets whether peers are several final blocks ahead, which makes the node stale.
     pub fn set_lagging(&self, is_lagging: bool) {
         self.0.update_head(|head| head.is_lagging = is_lagging);

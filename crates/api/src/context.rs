@@ -1,7 +1,7 @@
 //! The state that all requests share.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use axum::http::HeaderValue;
@@ -57,6 +57,8 @@ pub(crate) struct Context {
     bulk_permits: Semaphore,
     /// See [`crate::Api::set_connected`].
     pub is_connected: AtomicBool,
+    /// See [`crate::Api::set_mesh_check`].
+    pub mesh_check: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     pub is_draining: watch::Sender<bool>,
     pub reload_signal: Notify,
     pub reads: FairPool,
@@ -98,6 +100,7 @@ impl Context {
             topic_coverage: TopicCoverageCache::default(),
             bulk_permits: Semaphore::new(MAX_BULK_TASK_COUNT),
             is_connected: AtomicBool::new(false),
+            mesh_check: OnceLock::new(),
             is_draining: watch::Sender::new(false),
             reload_signal: Notify::new(),
             reads: FairPool::new("read", config.read_threads, READ_QUEUE_LENGTH),

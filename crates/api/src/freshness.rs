@@ -18,7 +18,9 @@ const CLOCK_DRIFT_DIVISOR: u32 = 1_000;
 const STEADY_TOLERANCE: Duration = Duration::from_secs(1);
 /// Such a step is accepted once the delay has stayed steady for this long.
 const STEP_DURATION: Duration = Duration::from_secs(3);
-/// A delay that has grown gradually, as when clocks are slewed, is accepted after this long.
+/// So is a delay that has grown by at most this in that time, as while block time runs slow.
+const MAX_SLEW_GROWTH: Duration = Duration::from_millis(500);
+/// A delay that varies too much for either is accepted after this long.
 const STEADY_DURATION: Duration = Duration::from_secs(30);
 /// A delay that varies more than this within that time does not come from a clock.
 const MAX_SLEW_SPREAD: Duration = Duration::from_secs(5);
@@ -103,7 +105,12 @@ impl ArrivalEstimator {
             |window, duration| DelayWindow::record_delay(window, unexplained_delay, now, duration);
         let step = record_delay(&mut self.step_window, STEP_DURATION)
             .filter(|window| window.max_delay - window.min_delay <= STEADY_TOLERANCE)
-            .map(|window| window.min_delay.min(self.step_delay));
+            .map(
+                |window| match unexplained_delay - window.min_delay <= MAX_SLEW_GROWTH {
+                    true => window.min_delay,
+                    false => window.min_delay.min(self.step_delay),
+                },
+            );
         let slew = record_delay(&mut self.slew_window, STEADY_DURATION)
             .filter(|window| window.max_delay - window.min_delay <= MAX_SLEW_SPREAD)
             .map(|window| window.min_delay)
@@ -184,6 +191,26 @@ mod tests {
     fn slewed_clocks_are_accepted() {
         let arrivals = iter_arrivals(400, |slot| slot.min(200) * 40);
         assert!(estimate_age_ms(arrivals, |_| Some(0)) <= 1_000);
+    }
+
+    #[test]
+    fn new_blocks_are_not_old_while_block_time_returns_to_the_clocks() {
+        // Block time runs 2% slow. Every twelfth block is late, and costs it `loss_ms` more.
+        for (loss_ms, max_age_ms) in [(0, 200), (400, 600)] {
+            let is_late = |slot: u64| slot % 12 == 11;
+            let get_delay_ms = |slot: u64| {
+                slot * 10 + slot / 12 * loss_ms + u64::from(is_late(slot)) * 2 * loss_ms
+            };
+            for slot in (0..400).filter(|slot| !is_late(*slot)) {
+                let age_ms = estimate_age_ms(iter_arrivals(slot, get_delay_ms), |_| Some(0));
+                assert!(age_ms <= max_age_ms, "slot={slot} age_ms={age_ms}");
+            }
+        }
+    }
+
+    #[test]
+    fn blocks_that_arrive_a_quarter_late_grow_older() {
+        assert!(estimate_age_ms(iter_arrivals(200, |slot| slot * 125), |_| Some(0)) > 24_000);
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use std::cell::LazyCell;
 use std::time::Duration;
 
+use meterchain_chain::ChainState;
 use meterchain_mempool::{AdmissionResult, Origin};
 use meterchain_models::{TransactionResult, TransactionStatus};
 use meterchain_types::{Refusal, SignedTransaction, TransactionId};
@@ -62,11 +63,7 @@ pub async fn admit_transactions(
         // Admission forgets an id at its expiry, and under overload does not look it up.
         AdmissionResult::Refused(refusal)
             if !matches!(refusal, Refusal::Expired { .. })
-                && id.expiry_slot() > state.header.slot
-                && !state.history.contains(&id)
-                && context
-                    .find_certified_height(&id, state.header.height)
-                    .is_none() =>
+                && !may_be_decided(context, state, &id) =>
         {
             capacity_refusal_count += u32::from(match refusal {
                 Refusal::MempoolFull {} => true,
@@ -91,6 +88,15 @@ pub async fn admit_transactions(
         Instant::now().into(),
     );
     results
+}
+
+/// Returns whether the transaction `id` may be final or expired in `state` or in a certified block.
+pub fn may_be_decided(context: &Context, state: &ChainState, id: &TransactionId) -> bool {
+    id.expiry_slot() <= state.header.slot
+        || state.history.contains(id)
+        || context
+            .find_certified_height(id, state.header.height)
+            .is_some()
 }
 
 pub fn record_refusal(

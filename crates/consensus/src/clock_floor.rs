@@ -75,20 +75,6 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "known issue: later blocks look old")]
-    fn known_issue_late_finalization_sets_the_bound_back() {
-        let floor = ClockFloor::default();
-        floor.record_proven_time(1, 0);
-        let expected_us = floor.get_time_us(2_000_000);
-        floor.record_proven_time(500_000, 2_000_000);
-        assert_eq!(
-            floor.get_time_us(2_000_000),
-            expected_us,
-            "known issue: later blocks look old"
-        );
-    }
-
-    #[test]
     fn only_a_new_block_lowers_a_bound_that_is_far_ahead_of_it() {
         let floor = ClockFloor::default();
         let times_us = [(1, 0), (1, 20_000_000), (2, 20_000_000)].map(|(proven_us, now_us)| {

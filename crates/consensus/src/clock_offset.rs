@@ -155,7 +155,7 @@ impl AgreedTime {
 pub(crate) struct CorrectedClock {
     pub local: Arc<dyn WallClock>,
     pub floor: ClockFloor,
-    read_monotonic_us: Box<dyn Fn() -> u64 + Send + Sync>,
+    pub read_monotonic_us: Box<dyn Fn() -> u64 + Send + Sync>,
     correction_us: AtomicI64,
     /// The corrected time minus the monotonic clock, at the last correction.
     offset_us: AtomicI64,

@@ -23,6 +23,8 @@ pub(crate) const HEARTBEAT_MS: u64 = 500;
 const RECONNECT_TICKS: u64 = 6;
 /// The ticks for which a peer counts as not voting after it has shown that.
 const ABSTENTION_TICKS: u64 = 2;
+/// A peer that has been silent for longer than this has missed a heartbeat.
+const MAX_HEARTBEAT_GAP_US: u64 = (HEARTBEAT_MS + 150) * 1_000;
 
 /// How far the rejoin gate has progressed in the current epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -44,6 +46,8 @@ struct Peer {
     received_tick: Option<u64>,
     /// The tick of the last message that passed the peer filter.
     accepted_tick: Option<u64>,
+    /// The monotonic time of that message.
+    accepted_time_us: Option<u64>,
     /// The tick of the last heartbeat of this epoch or a later one.
     heartbeat_tick: Option<u64>,
     /// The tick at which the peer last showed that it does not vote.
@@ -111,6 +115,16 @@ impl ConsensusStatus {
         let state = self.state.lock();
         let is_active = |peer: &&Peer| self.is_recent(peer, state.tick);
         state.peers.values().filter(is_active).count()
+    }
+
+    /// Returns whether this node is a producer, and those that have missed a heartbeat are too few to
+    /// finalize blocks among themselves.
+    pub fn is_connected(&self) -> bool {
+        let min_time_us = (self.clock.read_monotonic_us)().saturating_sub(MAX_HEARTBEAT_GAP_US);
+        let state = self.state.lock();
+        let is_silent = |peer: &&Peer| peer.accepted_time_us < Some(min_time_us);
+        state.gate != GateState::NotProducer
+            && state.peers.values().filter(is_silent).count() < get_quorum(state.peers.len() + 1)
     }
 
     /// Returns how many more producers can fail before finality stops. Negative without a quorum.
@@ -300,6 +314,7 @@ impl ConsensusStatus {
                 name,
                 received_tick: None,
                 accepted_tick: None,
+                accepted_time_us: None,
                 heartbeat_tick: None,
                 abstention_tick: None,
                 clock: PeerClock::default(),
@@ -340,6 +355,7 @@ impl ConsensusStatus {
         let peer = state.peers.get_mut(key)?;
         self.peer_filter.is_reachable(peer.name.as_str()).then(|| {
             peer.accepted_tick = tick;
+            peer.accepted_time_us = Some((self.clock.read_monotonic_us)());
             peer.name
         })
     }

@@ -140,7 +140,7 @@ pub struct SocketStatus {
     /// Whether the node is stale or lags. Without `allow_stale=true`, the socket then stays open
     /// only while its receipts and feeds are current.
     pub stale: bool,
-    /// Whether the node is a follower whose source of blocks answers. A late block then means a
+    /// Whether a follower's parent, or a producer's peers, answer. A late block then means a
     /// missed slot rather than a partition. Release 0.3.0 omits it.
     #[schema(nullable = false)]
     pub is_connected: Option<bool>,

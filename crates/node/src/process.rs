@@ -73,6 +73,10 @@ impl NodeListener for Api {
         Api::set_connected(self, is_connected);
     }
 
+    fn set_mesh_check(&self, is_connected: Box<dyn Fn() -> bool + Send + Sync>) {
+        Api::set_mesh_check(self, is_connected);
+    }
+
     fn set_max_delay(&self, max_delay: Option<Duration>) {
         Api::set_max_delay(self, max_delay);
     }

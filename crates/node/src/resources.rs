@@ -42,6 +42,9 @@ pub trait NodeListener: Send + Sync {
     /// Takes whether the node is a follower whose source of blocks answers its pings.
     fn set_connected(&self, _is_connected: bool) {}
 
+    /// Takes the function that returns whether the node is a producer that is not cut off.
+    fn set_mesh_check(&self, _is_connected: Box<dyn Fn() -> bool + Send + Sync>) {}
+
     /// Takes the longest time that blocks need from the producers into the node's state, if known.
     fn set_max_delay(&self, _max_delay: Option<Duration>) {}
 }

@@ -915,7 +915,7 @@ export interface components {
            */
           height: number;
           /**
-           * @description Whether the node is a follower whose source of blocks answers. A late block then means a
+           * @description Whether a follower's parent, or a producer's peers, answer. A late block then means a
            *     missed slot rather than a partition. Release 0.3.0 omits it.
            */
           is_connected?: boolean;
@@ -1061,7 +1061,7 @@ export interface components {
        */
       height: number;
       /**
-       * @description Whether the node is a follower whose source of blocks answers. A late block then means a
+       * @description Whether a follower's parent, or a producer's peers, answer. A late block then means a
        *     missed slot rather than a partition. Release 0.3.0 omits it.
        */
       is_connected?: boolean;

@@ -54,3 +54,20 @@ test("a socket's status says whether the follower is cut off", async () => {
   await devnet.controlNodes("heal");
   await expect.poll(pollConnection).toBe(true);
 });
+
+test("a socket's status tells a producer's partition from a chain without blocks", async () => {
+  const producers = await Devnet.start("--producers 4 --accounts 2");
+  onTestFinished(() => producers.stop());
+  const socket = new WebSocket(`${producers.getUrl(0).replace("http", "ws")}/v1/socket?allow_stale=true`);
+  onTestFinished(() => socket.terminate());
+  let status: { is_connected: boolean; age_ms: number } | undefined;
+  socket.on("message", (data: Buffer) => (status = JSON.parse(data.toString()) as typeof status));
+  const pollConnection = () => {
+    if (status) socket.send(JSON.stringify({ type: "get_status" }));
+    return status && status.age_ms > 900 ? status.is_connected : undefined;
+  };
+  await producers.controlNodes("partition p2 p3");
+  await expect.poll(pollConnection).toBe(true);
+  await producers.controlNodes("partition p0");
+  await expect.poll(pollConnection).toBe(false);
+});

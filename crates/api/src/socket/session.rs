@@ -27,7 +27,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::limits::Resource;
 use crate::request_body::parse_json_object;
 use crate::submission::{
-    MinHeights, admit_transactions, check_submissions_allowed, record_refusal,
+    MinHeights, admit_transactions, check_submissions_allowed, may_be_decided, record_refusal,
 };
 use crate::subscription::{ResumePosition, Step, Subscription, check_height_range};
 use crate::transaction_tracker::{RESULT_BYTES, TransactionTracker, create_refused_result};
@@ -264,11 +264,19 @@ impl Session {
         if transactions.is_empty() {
             return Ok(());
         }
-        if let Err(error) = (self.caller.charge_requests(transactions.len()))
-            .and_then(|()| check_submissions_allowed(&self.caller))
-        {
-            for transaction in transactions {
-                let result = create_refused_result(Some(transaction.id()), error.clone());
+        let charge = self.caller.charge_requests(transactions.len());
+        let allows_lookups = charge.is_ok();
+        if let Err(error) = charge.and_then(|()| check_submissions_allowed(&self.caller)) {
+            let head = self.caller.context.get_head();
+            for id in transactions.iter().map(SignedTransaction::id) {
+                let mut result = create_refused_result(Some(id), error.clone());
+                if may_be_decided(&self.caller.context, &head.chain_state, &id) {
+                    if allows_lookups {
+                        self.tracker.watch_transaction(id);
+                        continue;
+                    }
+                    result.status = TransactionStatus::Unknown;
+                }
                 self.channel.queue_message(&ServerMessage::Result(result))?;
             }
             return Ok(());
@@ -417,7 +425,13 @@ impl Session {
             slot: head.chain_state.header.slot,
             age_ms: freshness.age_ms,
             stale: freshness.stale,
-            is_connected: Some(context.is_connected.load(Ordering::Relaxed)),
+            is_connected: Some(
+                context.is_connected.load(Ordering::Relaxed)
+                    || context
+                        .mesh_check
+                        .get()
+                        .is_some_and(|is_connected| is_connected()),
+            ),
             subscriptions: positions.collect(),
         };
         let is_stale = self.caller.allows_stale && status.stale;

@@ -350,6 +350,34 @@ fn transactions_count_against_the_rate() {
 }
 
 #[test]
+fn executed_transaction_is_not_refused_while_the_socket_admits_nothing() {
+    let config = ApiConfig {
+        max_rate_per_client: 1,
+        ..create_config()
+    };
+    run_with_config(config, async |mut server| {
+        let [executed, other] = ["player0", "player1"].map(|name| server.chain.sign_roll(name));
+        server.finalize_block(std::slice::from_ref(&executed));
+        let mut socket = server.open_socket("allow_stale=true").await;
+        server.api.set_ready(false);
+        assert_eq!(socket.receive_message("status").await["stale"], true);
+        for (transaction, expected) in [(&other, "refused"), (&executed, "final")] {
+            socket.submit_transaction(transaction).await;
+            assert_eq!(socket.receive_message("result").await["status"], expected);
+        }
+        let result = loop {
+            socket.submit_transaction(&executed).await;
+            let result = socket.receive_message("result").await;
+            if result["status"] != "final" {
+                break result;
+            }
+        };
+        assert_eq!(result["status"], "unknown");
+        assert_eq!(result["error"]["code"], "rate_limited");
+    });
+}
+
+#[test]
 fn lagging_node_sends_its_players_elsewhere() {
     run_test(async |server| {
         let mut socket = server.open_socket("").await;

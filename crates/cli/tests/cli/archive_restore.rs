@@ -404,3 +404,29 @@ fn a_recovery_from_a_snapshot_records_its_gap_and_archives_a_snapshot() {
     let history = devnet.run_json(&format!("account history player0 --url {url} --limit 1000"));
     assert_eq!(history["first_height"], height);
 }
+
+#[test]
+fn a_writer_revokes_the_mark_of_its_branch_while_block_time_is_ahead_of_its_clock() {
+    let devnet = create_devnet();
+    devnet.run_verb("skew --offset-ms=3600000 p0");
+    let read_slot = || {
+        devnet.get_json("p0", "/v1/status")["final_slot"]
+            .as_u64()
+            .unwrap()
+    };
+    let skewed_slot = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() * 2 + 7_000;
+    wait_until("block time is ahead", || read_slot() >= skewed_slot);
+    start_node(&devnet, "f0");
+    let block = devnet.get_json("p0", &format!("/v1/blocks/{ARCHIVED_HEIGHT}"));
+    let directory = get_pack_path(&devnet, 0)
+        .parent()
+        .unwrap()
+        .with_file_name("abandoned");
+    let mark = directory.join(format!(
+        "{ARCHIVED_HEIGHT:012}-{}",
+        block["id"].as_str().unwrap()
+    ));
+    std::fs::create_dir_all(directory).unwrap();
+    std::fs::hard_link(get_pack_path(&devnet, 256), mark.with_extension("pack")).unwrap();
+    wait_until("the mark is revoked", || mark.with_extension("1").exists());
+}

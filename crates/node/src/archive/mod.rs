@@ -52,13 +52,13 @@ pub(crate) fn start_threads(
     api: &Api,
     anchor: TrustAnchor,
 ) -> io::Result<()> {
-    let (packed_history, api) = (history.clone(), api.clone());
+    let (packed_history, packer_api) = (history.clone(), api.clone());
     start_thread(
         history.get_archive().cloned(),
         "packer",
         "cannot compress blocks",
         move || {
-            let topics = api.get_topic_source();
+            let topics = packer_api.get_topic_source();
             Ok(packed_history.pack_blocks_with_tags(&topics)?
                 || packed_history.index_pack_tags(&topics)?)
         },
@@ -95,7 +95,7 @@ pub(crate) fn start_threads(
             Ok(result?)
         },
     )?;
-    let mut checked_height = u64::MAX;
+    let (api, mut checked_height) = (api.clone(), u64::MAX);
     let (history, mut refresh_time, mut check_time) =
         (history.clone(), Instant::now(), Instant::now());
     start_thread(
@@ -115,7 +115,7 @@ pub(crate) fn start_threads(
             });
             let check = (now >= check_time).then(|| {
                 check_time = now + BRANCH_CHECK_INTERVAL;
-                history.set_branch_live(is_branch_live(&history, &mut checked_height)?);
+                history.set_branch_live(is_branch_live(&history, &api, &mut checked_height)?);
                 history.check_archive_branch()
             });
             let has_linked = history.link_archived_pack(&|header, certificate| {
@@ -129,12 +129,17 @@ pub(crate) fn start_threads(
 }
 
 /// Returns whether the history has grown beyond `checked_height` to a current block, and updates that.
-fn is_branch_live(history: &HistoryStore, checked_height: &mut u64) -> Result<bool, LocalFault> {
+/// Block time can differ from the clock, so a fresh node's block is current at any slot.
+fn is_branch_live(
+    history: &HistoryStore,
+    api: &Api,
+    checked_height: &mut u64,
+) -> Result<bool, LocalFault> {
     let height = history.get_final_height()?.unwrap_or(0);
     let slot = get_slot(Clocks::system().wall.now_us());
     let is_current = |header: SignedHeader| header.slot.abs_diff(slot) <= MAX_LIVE_LAG_SLOTS;
     Ok(std::mem::replace(checked_height, height) < height
-        && history.read_header(height)?.is_some_and(is_current))
+        && (!api.is_stale() || history.read_header(height)?.is_some_and(is_current)))
 }
 
 /// Returns whether the producers of its epoch have signed `header` and `certificate`.

@@ -39,6 +39,9 @@ pub(crate) struct StatusPublisher {
 impl StatusPublisher {
     pub async fn run(&mut self) -> Result<(), LocalFault> {
         let (mut is_ready, mut is_serving, mut is_lagging) = (false, false, false);
+        if let Some(status) = self.mesh.as_ref().map(|mesh| mesh.status.clone()) {
+            (self.listener).set_mesh_check(Box::new(move || status.is_connected()));
+        }
         let mut lag = LagTracker::default();
         let (mut isolation, mut is_isolated) = (IsolationTracker::default(), false);
         let mut is_branch_unknown = false;
