@@ -94,3 +94,22 @@ test("a call after a crash waits for the backup, however long that takes to open
   })()`;
   expect(await page.evaluate(script)).toBe("transaction_pending");
 });
+
+test("an executed call returns in the task that removes it from localStorage, so no reload is in between", async () => {
+  const proxy = await FaultProxy.start(devnet.getUrl());
+  const page = await openPage(browser, `${proxy.url}/explorer`);
+  const script = `(async () => {
+    const { Client } = await import("/client.js");
+    const { put } = IDBObjectStore.prototype;
+    let isLaterTask = false;
+    IDBObjectStore.prototype.put = function (record) {
+      if ("removalTimeMs" in record) this.transaction.addEventListener("complete", () => (isLaterTask = true));
+      return put.call(this, record);
+    };
+    const client = new Client(location.origin, { retryTimeoutMs: 60000 });
+    const arcade = await client.loadContract("arcade");
+    await arcade.callAction(await client.getDevnetSigner("player4"), "roll", {});
+    return isLaterTask;
+  })()`;
+  expect(await page.evaluate(script)).toBe(false);
+});

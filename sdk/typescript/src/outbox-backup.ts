@@ -40,7 +40,11 @@ export class OutboxBackup {
   /** A crash can undo a removal from the store, so it is recorded. Resolves once that record is on disk. */
   async removeRecord(id: string): Promise<void> {
     const record = { id, removalTimeMs: Date.now() };
-    await this.#records.updateStore((store) => store.put(record), "strict");
+    await this.#records.updateStore((store) => {
+      store.put(record);
+      // The page may close as soon as it has the outcome.
+      store.transaction.commit();
+    }, "strict");
     if (performance.now() - this.#pruningTime < PRUNING_INTERVAL_MS) return;
     this.#pruningTime = performance.now();
     void this.#records.updateRecords((records, store) => {

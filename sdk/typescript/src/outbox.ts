@@ -1,6 +1,7 @@
 /** Stores each signed transaction until its outcome is known, so that a reload or a second tab never repeats it. */
 
 import {
+  ApiError,
   ExecutionError,
   type MeterchainError,
   PendingTransactionError,
@@ -311,7 +312,9 @@ export class Outbox {
     // A client of release 0.3.0 removes an entry without its claim and its backup.
     if (isStored || this.#ownTransactions.has(transaction) || resendTimes.has(transaction)) {
       void this.#claims?.releaseClaim(id);
-      if (this.#backup) await this.#backup.removeRecord(id);
+      const removal = this.#backup?.removeRecord(id);
+      // A refused transaction could still run after a crash. An executed one would be paid again after a reload during this wait.
+      if (removal && result instanceof ApiError) await removal;
     }
     this.#notifyListeners(id, isReplaced ? undefined : result);
   }
