@@ -16,8 +16,12 @@ check for any follower first asks those that have not failed it. A check outlive
 aborted one as passed, and the TypeScript client gives up after 1 s. With two of three followers paused, the median
 read took 3 ms instead of 5.0 s. All 6 TypeScript reads and 6 commands succeeded, against none.
 
+At first every slow check began at the first follower. A tester of this fix found all 300 sockets there after a halt.
+It now begins at a random one, and in three halts no follower got more than 154.
+
 **Cost.** The file names each follower six times, and the slow check covers at most seven. One request in 10 s still
 waits for each frozen follower: the slowest of 97 took 4.5 s. A follower that has failed the slow check gets only the
 check of 500 ms for 10 s.
 
-**Test.** `nginx_skips_a_frozen_follower_while_all_are_stale` and `nginx_prefers_a_slow_follower_as_soon_as_it_is_fresh`.
+**Test.** `nginx_skips_a_frozen_follower_while_all_are_stale`, `nginx_prefers_a_slow_follower_as_soon_as_it_is_fresh`
+and `nginx_spreads_requests_over_followers_that_pass_only_the_slow_check`.

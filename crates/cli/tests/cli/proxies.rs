@@ -468,6 +468,23 @@ fn nginx_prefers_a_slow_follower_as_soon_as_it_is_fresh() {
 }
 
 #[test]
+fn nginx_spreads_requests_over_followers_that_pass_only_the_slow_check() {
+    let urls = [200, 201, 202].map(|status| {
+        start_mock_node(move |request| {
+            if request.starts_with(b"HEAD") {
+                std::thread::sleep(Duration::from_millis(700));
+            }
+            Some(status)
+        })
+    });
+    let workspace = Workspace::new();
+    let proxy = Proxy::start(ProxyKind::Nginx, &workspace, &urls);
+    wait_until("a request reaches another follower than the first", || {
+        matches!(proxy.read_account().0, 201 | 202)
+    });
+}
+
+#[test]
 fn nginx_keeps_fresh_followers_whose_archive_is_unavailable() {
     let urls = [false, false, true].map(|is_stale| {
         start_mock_node(move |request| {
