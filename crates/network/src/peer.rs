@@ -223,7 +223,8 @@ enum TipRelation {
     /// This node has it, or cannot compare it.
     Known,
     Higher,
-    /// The block log has another block at its height, or a higher block has an earlier slot.
+    /// The block log has another block at its height, or its slot and its height
+    /// are ordered differently relative to a block of this node.
     OtherBranch,
     /// It is not on this chain, and belongs to an epoch that has ended.
     RetiredBranch,
@@ -235,7 +236,10 @@ fn compare_tip(shared: &Shared, tip: &CertifiedHeader) -> TipRelation {
     if highest.as_ref().is_some_and(|own| own.id() == tip_id) {
         return TipRelation::Known;
     }
-    let relation = if highest.as_ref().is_none_or(|own| height > own.height) {
+    let applied = shared.local.borrow().header.clone();
+    let relation = if height > applied.height && tip.header.slot <= applied.slot {
+        TipRelation::OtherBranch
+    } else if highest.as_ref().is_none_or(|own| height > own.height) {
         TipRelation::Higher
     } else if highest
         .as_ref()

@@ -365,8 +365,9 @@ fn a_writer_whose_last_block_is_ahead_of_its_clock_imports_the_archive() {
     devnet.wait_for_height("f0", archived_height + 1);
 }
 
-#[test]
-fn a_recovery_from_a_snapshot_records_its_gap_and_archives_a_snapshot() {
+/// Resumes the chain from a snapshot that is newer than the archive, and returns its height once the
+/// archive has that snapshot and its block.
+fn recover_from_snapshot() -> (TestDevnet, u64) {
     let devnet = create_devnet();
     let height = import_snapshot_into_producer(&devnet, 495);
     let set_read_only = |read_only| {
@@ -388,6 +389,23 @@ fn a_recovery_from_a_snapshot_records_its_gap_and_archives_a_snapshot() {
     wait_until("its block is archived", || {
         get_pack_path(&devnet, ARCHIVED_HEIGHT + 1).exists()
     });
+    (devnet, height)
+}
+
+#[test]
+fn a_storage_failure_during_the_installation_of_a_snapshot_ends_the_import() {
+    let (devnet, height) = recover_from_snapshot();
+    let import = format!("blocks import {READER} --from-archive");
+    let path = devnet.get_path("net/nodes/f1/data/history/ancestors");
+    std::fs::create_dir_all(&path).unwrap();
+    (devnet.run_command(&import)).expect_failure("error: storage failure");
+    std::fs::remove_dir(&path).unwrap();
+    assert_eq!(devnet.run_json(&import)["snapshot_height"], height);
+}
+
+#[test]
+fn a_recovery_from_a_snapshot_records_its_gap_and_archives_a_snapshot() {
+    let (devnet, height) = recover_from_snapshot();
     devnet.wipe_node("f0");
     devnet.run_verb("start f0");
     devnet.wait_for_height("f0", 512);

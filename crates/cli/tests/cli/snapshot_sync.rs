@@ -2,6 +2,7 @@
 
 use serde_json::Value;
 
+use crate::archive_restore::start_node;
 use crate::contract::run_to_completion;
 use crate::support::{TestDevnet, wait_until};
 
@@ -150,4 +151,29 @@ fn restart_notices_a_replaced_genesis_despite_its_summary() {
     devnet
         .run_command("node --config net/nodes/p0/config.toml")
         .expect_failure("but the genesis file describes chain");
+}
+
+#[test]
+fn snapshot_of_a_longer_abandoned_branch_replaces_no_final_block() {
+    let devnet = TestDevnet::start("--producers 1 --followers 2 --accounts 10");
+    devnet.wipe_node("f0");
+    devnet.wipe_node("f1");
+    devnet.wait_for_height("p0", 40);
+    devnet.run_json("snapshot export --devnet net --output state.snapshot");
+    devnet.run_json("snapshot import --config net/nodes/f1/config.toml state.snapshot");
+    devnet.wipe_node("p0");
+    devnet.run_json("chain resume --config net/nodes/p0/config.toml --height 0");
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 2);
+    devnet.run_json("blocks export --devnet net --to-height 2 --output live.blocks");
+    devnet.run_verb("kill p0");
+    devnet.run_json("blocks import --config net/nodes/f0/config.toml live.blocks");
+    let address = devnet.load_config("f1").relay.listen_address.to_string();
+    devnet.edit_config("f0", |config| config.relay.seeds = vec![address]);
+    let height = start_node(&devnet, "f0");
+    devnet.run_verb("start f1");
+    wait_until("f0 reports the conflict", || {
+        assert_eq!(devnet.get_height("f0"), height);
+        (devnet.read_file("net/nodes/f0/node.log")).contains("saved the evidence")
+    });
 }

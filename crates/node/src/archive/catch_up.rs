@@ -9,7 +9,7 @@ use meterchain_network::SnapshotPolicy;
 use meterchain_platform::{Clocks, WorkerPool};
 use meterchain_storage::archive::Archive;
 use meterchain_storage::snapshot::{
-    Manifest, SnapshotImport, SnapshotVerifier, TrustAnchor, resume_installation,
+    Manifest, SnapshotImport, SnapshotVerifier, StagedSnapshot, TrustAnchor, resume_installation,
 };
 use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::{
@@ -264,14 +264,16 @@ fn install_latest_snapshot(
             // A snapshot ahead of the archived blocks can be of a branch that a recovery abandons.
             Ok(None) => continue,
             Ok(Some(id)) => {
-                install_snapshot(archive, (height, id), genesis, history, state_store, check)
+                stage_snapshot(archive, (height, id), genesis, history, state_store, check)
             }
             Err(fault) => Err(fault.into()),
         };
         match result {
-            Ok(()) => return Ok(Some(height)),
-            // The history is replaced, and another attempt would discard its staged state.
-            Err(error) if history.get_final_height()? == Some(height) => return Err(error),
+            Ok(snapshot) => {
+                // After a failure the history on disk can be replaced, so only a new start may continue.
+                snapshot.install(history, state_store)?;
+                return Ok(Some(height));
+            }
             Err(error) => warn!(height, "cannot use the archive's snapshot: {error:#}"),
         }
         attempt_count += 1;
@@ -279,14 +281,14 @@ fn install_latest_snapshot(
     Ok(None)
 }
 
-fn install_snapshot(
+fn stage_snapshot(
     archive: &Archive,
     (height, block_id): (u64, Hash),
     genesis: &Genesis,
     history: &HistoryStore,
     state_store: &StateStore,
     check: &mut BranchCheck,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<StagedSnapshot> {
     let manifest: Manifest = decode(&archive.read_snapshot_object(height, None)?)?;
     ensure!(
         manifest.header().id() == block_id,
@@ -307,6 +309,5 @@ fn install_snapshot(
         (import.import_part(&archive.read_snapshot_object(height, Some(index))?))
             .with_context(|| format!("cannot import part {index}"))?;
     }
-    import.finish()?.install(history, state_store)?;
-    Ok(())
+    Ok(import.finish()?)
 }

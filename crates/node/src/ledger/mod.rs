@@ -199,7 +199,7 @@ impl Ledger {
             } => self.compile_requested_modules(peer, round, &code_hashes)?,
             LedgerMessage::PartReceived { peer, part } => self.receive_part(peer, part)?,
             LedgerMessage::SnapshotStaged { snapshot, reply } => {
-                self.install_snapshot(snapshot).await;
+                self.install_snapshot(snapshot).await?;
                 let _ = reply.send(());
             }
             LedgerMessage::ImportFailed(fault) => return Err(fault.into()),
@@ -569,9 +569,19 @@ impl Ledger {
         self.send_commit(Commit::Final(finalization.blocks)).await;
     }
 
-    /// Installs `snapshot` unless replay has reached its height meanwhile.
-    async fn install_snapshot(&mut self, snapshot: StagedSnapshot) {
-        if snapshot.block().block.header.height > self.fork_choice.get_final_state().header.height {
+    /// Installs `snapshot` unless replay has reached its height meanwhile, or its branch is older.
+    async fn install_snapshot(&mut self, snapshot: StagedSnapshot) -> Result<(), LedgerStop> {
+        let (own, other) = (
+            &self.fork_choice.get_final_state().header,
+            &snapshot.block().block.header,
+        );
+        if other.height > own.height && other.slot <= own.slot {
+            let (certificate, reader) = (
+                snapshot.block().certificate.as_ref(),
+                self.services.create_header_reader(),
+            );
+            (self.fork_choice).is_next_certified_block(own, other, certificate, reader)?;
+        } else if other.height > own.height {
             let (reply, installed) = oneshot::channel();
             self.send_commit(Commit::Snapshot { snapshot, reply }).await;
             if let Ok(state) = installed.await {
@@ -582,6 +592,7 @@ impl Ledger {
                 self.fork_choice.reset_final_state(state);
             }
         }
+        Ok(())
     }
 
     /// Waits while the committer's queue is full.

@@ -32,8 +32,8 @@ mod tags;
 mod verified_indexes;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use meterchain_types::{Block, FinalBlock, Hash, LocalFault};
 use parking_lot::{Mutex, MutexGuard, RwLock};
@@ -101,6 +101,8 @@ struct Shared {
     local_packs: PackCache,
     /// A height in each local pack that may be damaged, and that no archive repairs.
     unrepaired_heights: Mutex<BTreeSet<u64>>,
+    /// The damage in the log that prevents all further packing.
+    log_corruption: OnceLock<String>,
     /// See [`HistoryStore::set_packing_deferred`].
     is_packing_deferred: AtomicBool,
     log_tags: LogTags,
@@ -155,6 +157,7 @@ impl HistoryStore {
                 checkpoint_height: AtomicU64::new(0),
                 local_packs: PackCache::default(),
                 unrepaired_heights: Mutex::default(),
+                log_corruption: OnceLock::new(),
                 is_packing_deferred: AtomicBool::new(false),
                 log_tags: LogTags::default(),
                 tagged_height: AtomicU64::new(u64::MAX),
@@ -206,8 +209,11 @@ impl HistoryStore {
 
     /// Prunes, seals a full segment and writes index files. Call it every few seconds from a
     /// background task. Pruning keeps what a restart from the durable state checkpoint at
-    /// `checkpoint_height` reads.
+    /// `checkpoint_height` reads. It fails once packing has met a damaged block in the log.
     pub fn maintain(&self, checkpoint_height: u64) -> Result<(), LocalFault> {
+        if let Some(message) = self.0.log_corruption.get() {
+            return Err(LocalFault::Corruption(message.clone()));
+        }
         let _maintenance = self.0.maintenance.lock();
         (self.0.checkpoint_height).store(checkpoint_height, Ordering::Relaxed);
         self.prune_history()?;

@@ -106,7 +106,12 @@ impl HistoryStore {
                     .min_free_bytes
                     .saturating_add(config.min_free_bytes / 2),
             )?;
-            (self.read_logged_block(height)?).ok_or(HistoryError::HeightUnavailable { height })
+            let block = self.read_logged_block(height).inspect_err(|error| {
+                if error.is_corruption() {
+                    self.0.log_corruption.get_or_init(|| error.to_string());
+                }
+            });
+            block?.ok_or(HistoryError::HeightUnavailable { height })
         };
         let result = RecordFile::create_atomically(file_system, &name, |file| {
             write_pack(file, heights.clone(), read_block, source)

@@ -205,13 +205,13 @@ impl ForkChoice {
         if header.parent_id == parent.id() {
             return Ok(true);
         }
-        // Slots increase along a chain, which reveals a conflict even at a pruned height.
-        let is_newer = header.height <= parent.height && header.slot > parent.slot;
+        // Slots increase along a chain, which reveals a conflict even at a height that is not stored.
+        let is_out_of_order = header.height.cmp(&parent.height) != header.slot.cmp(&parent.slot);
         let known = if header.height == parent.height + 1 {
             Some(parent.clone())
         } else {
             (self.read_final_header(header.height, &reader)?)
-                .or_else(|| is_newer.then(|| parent.clone()))
+                .or_else(|| is_out_of_order.then(|| parent.clone()))
                 .filter(|known| known.id() != header.id())
         };
         if let Some(known) = known {

@@ -173,6 +173,19 @@ fn certified_range_from_another_chain_conflicts() {
 }
 
 #[test]
+fn higher_block_with_an_earlier_slot_conflicts() {
+    let (resumed, abandoned) = (build_branch(10, 2), build_branch(0, 6));
+    let fork_choice = create_fork_choice(&resumed);
+    let (parent, header) = (&resumed[1].1.header, &abandoned[5].1.header);
+    assert!(is_conflict(fork_choice.is_next_certified_block(
+        parent,
+        header,
+        None,
+        |_| Ok(None)
+    )));
+}
+
+#[test]
 fn block_of_a_skipped_view_is_replayed_only_when_needed() {
     let branch = build_branch(0, 1);
     let block = &branch[0].0.block;

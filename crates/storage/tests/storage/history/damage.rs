@@ -261,3 +261,17 @@ fn a_damaged_pack_is_restored_only_with_the_blocks_of_its_chain() {
     assert_eq!(store.list_damaged_packs(), Ok(Vec::new()));
     compare_with_chain(&store, &chain).unwrap();
 }
+
+#[test]
+fn a_damaged_block_in_the_log_that_prevents_packing_stops_the_node() {
+    let chain = create_chain(6);
+    let (file_system, store) = create_store(&chain, &create_config());
+    let file = file_system.open_file("0000000000.log").unwrap();
+    let mut bytes = vec![0; file.get_length().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    let entry = encode(&chain[1].block.entries[0]);
+    let offset = (bytes.windows(entry.len()).position(|bytes| bytes == entry)).unwrap();
+    file.write_at(offset as u64, &[entry[0] ^ 1]).unwrap();
+    store.pack_blocks().unwrap_err();
+    assert!(matches!(store.maintain(5), Err(LocalFault::Corruption(_))));
+}
