@@ -19,7 +19,7 @@ one. The fix rejects all 11, with and without link-time optimization.
 
 **Cost.** About 400 bytes in such a module, and a rebuild. No public interface has the unformatted message, so the hook
 reads it from the private struct of `std` that holds the text. That matches the source of Rust 1.95, and was run with
-1.96. If the address there is implausible, any message with the word counts as an overflow. So does text that a
-contract has copied into a mutable static.
+1.96. [Other releases are refused](bug-panic-hook-unchecked-release.md). Text that a contract has copied into a
+mutable static counts as a constant.
 
 **Test.** `only_constant_text_makes_a_dependencys_panic_an_overflow`.

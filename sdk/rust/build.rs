@@ -1,4 +1,4 @@
-//! Refuses to build a contract whose arithmetic can wrap.
+//! Refuses to build a contract whose arithmetic can wrap, or whose panics could be misclassified.
 //!
 //! Only compiler flags reach every crate of a build and override its profiles, so they are required.
 
@@ -8,12 +8,16 @@
 )]
 
 use std::env;
+use std::process::Command;
 
 /// Some crates check for overflow only under debug assertions.
 const DEBUG_ASSERTIONS_FLAG: &str = "-Cdebug-assertions=on";
 const REQUIRED_FLAGS: [&str; 2] = ["-Coverflow-checks=on", "-Clink-arg=-zstack-size=32768"];
 /// States that the contract is `no_std` and that the SDK is its only dependency.
 const SDK_ONLY_FLAG: &str = "--cfg=meterchain_sdk_only";
+/// The Rust releases whose `std` has the private struct that the panic hook reads. Add one only if
+/// `only_constant_text_makes_a_dependencys_panic_an_overflow` passes with it.
+const PANIC_HOOK_RELEASES: [&str; 2] = ["1.95", "1.96"];
 
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");
@@ -28,12 +32,33 @@ fn main() {
         let (option, _) = flag.rsplit_once('=').unwrap_or_default();
         flags.rsplit('\x1f').find(|other| other.starts_with(option)) == Some(flag)
     };
-    let covers_dependencies = is_effective(DEBUG_ASSERTIONS_FLAG)
-        || flags.split('\x1f').any(|flag| flag == SDK_ONLY_FLAG);
+    let is_sdk_only = flags.split('\x1f').any(|flag| flag == SDK_ONLY_FLAG);
+    let covers_dependencies = is_effective(DEBUG_ASSERTIONS_FLAG) || is_sdk_only;
     if !covers_dependencies || !REQUIRED_FLAGS.into_iter().all(is_effective) {
         println!(
             "cargo::error=without the contract flags, arithmetic can wrap; run `meterchain contract build`, or add `{} {DEBUG_ASSERTIONS_FLAG}` to RUSTFLAGS",
             REQUIRED_FLAGS.join(" ")
+        );
+    }
+    if !is_sdk_only {
+        check_compiler_release();
+    }
+}
+
+fn check_compiler_release() {
+    let compiler_path = env::var_os("RUSTC").expect("Cargo sets RUSTC");
+    let output = Command::new(compiler_path).arg("--version").output();
+    let output = output.expect("cannot run `rustc --version`").stdout;
+    let output = String::from_utf8_lossy(&output);
+    let version = output.split_whitespace().nth(1).unwrap_or("unknown");
+    let is_supported = version.rsplit_once('.').is_some_and(|(release, patch)| {
+        PANIC_HOOK_RELEASES.contains(&release) && patch.parse::<u32>().is_ok()
+    });
+    if !is_supported {
+        let [.., latest_release] = PANIC_HOOK_RELEASES;
+        println!(
+            "cargo::error=with Rust {version}, a contract that has dependencies or uses `std` could misclassify an overflow; use Rust {}, for example with `rustup override set {latest_release} && rustup target add wasm32-unknown-unknown`",
+            PANIC_HOOK_RELEASES.join(" or ")
         );
     }
 }

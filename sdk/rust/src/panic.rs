@@ -64,7 +64,7 @@ pub fn install_hook() {
 /// Returns the message from which `std` has formatted `payload`, which must be the hook's.
 ///
 /// No public interface has it, and neither the text nor the location of a panic tells
-/// `expect("overflow")` from a quoted argument.
+/// `expect("overflow")` from a quoted argument. `build.rs` refuses an unchecked release of `std`.
 #[cfg(not(meterchain_sdk_only))]
 fn find_unformatted_message(
     payload: &alloc::string::String,

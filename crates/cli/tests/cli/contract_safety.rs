@@ -201,6 +201,39 @@ fn only_constant_text_makes_a_dependencys_panic_an_overflow() {
 }
 
 #[test]
+fn panic_hook_does_not_build_with_an_unchecked_rust_release() {
+    let workspace = Workspace::new();
+    workspace.run_json("contract new game");
+    std::fs::create_dir(workspace.get_path(".cargo")).unwrap();
+    workspace.write_file(".cargo/config.toml", "build.rustc = './compiler'");
+    let build_with_version = |version: &str, flags| {
+        // Cargo itself asks with `-vV`. A child process creates the executable, because a file that
+        // this process has open for writing cannot be executed while another test forks.
+        workspace.write_file(
+            "rustc.sh",
+            format!(
+                "#!/bin/sh\n[ \"$1\" = --version ] && echo rustc {version} || exec rustc \"$@\"\n"
+            ),
+        );
+        let mut command = Command::new("install");
+        command.args(["rustc.sh", "compiler"].map(|path| workspace.get_path(path)));
+        run_to_completion(&mut command).expect_success();
+        let completion = run_plain_cargo(&workspace, "game", flags);
+        std::fs::remove_dir_all(workspace.get_path("target")).unwrap();
+        completion
+    };
+    for version in ["1.960.0", "1.96.0-nightly"] {
+        let build = build_with_version(version, None);
+        assert!(
+            build.exit_code != Some(0) && build.stderr.contains(&format!("with Rust {version},")),
+            "{build:?}"
+        );
+    }
+    let flags = "-Coverflow-checks=on -Clink-arg=-zstack-size=32768 --cfg=meterchain_sdk_only";
+    build_with_version("1.960.0", Some(flags)).expect_success();
+}
+
+#[test]
 fn call_that_would_cancel_a_draw_does_not_build() {
     let workspace = Workspace::new();
     workspace.run_json("contract new game");
