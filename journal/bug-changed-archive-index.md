@@ -21,4 +21,4 @@ retention budget.
 On a release build with a directory in memory, that first search took 0.5 s for each pack of 26 MB, and a later one
 3 ms for two.
 
-**Test.** `history::changed_indexes` in the storage tests. No test changes an offset.
+**Test.** `history::changed_indexes` in the storage tests.

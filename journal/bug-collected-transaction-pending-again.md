@@ -22,3 +22,4 @@ bytes, as each watching tab gets it, and pays nothing twice.
 
 **Test.** `web/tests/game-faults.test.ts`, "a collected transaction is not pending again if…" and "the removal of an
 executed transaction's backup is written through to the disk".
+`sdk/typescript/tests/outbox-backup.test.ts` covers the deletion.

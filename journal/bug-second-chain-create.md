@@ -18,5 +18,5 @@ remains the operator's word.
 found that chains of 0.3.0 lacked the file, so a producer that starts with blocks adds it. Under the systemd unit it
 cannot, and logs a warning; the upgrade has that step.
 
-**Test:** `lost_disks::chain_is_not_created_or_resumed_over_known_final_blocks`. No test covers the check of the archive
-or the survey at a launch.
+**Test:** `lost_disks::chain_is_not_created_or_resumed_over_known_final_blocks`,
+`chain_is_not_created_over_archived_blocks` and `launch_from_an_old_genesis_waits_for_the_survey`.

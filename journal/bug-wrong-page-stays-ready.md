@@ -12,5 +12,6 @@ writer verify each state part.
 
 **Cost.** They hash the state once for each snapshot.
 
-**Test.** `state_store::page_with_a_valid_checksum_and_the_wrong_hash_is_reported` and
+**Test.** `state_store::page_with_a_valid_checksum_and_the_wrong_hash_is_reported`,
+`part_with_valid_checksums_and_the_wrong_hash_is_not_archived` and
 `archive_restore::a_snapshot_export_repeats_a_failed_part_and_refuses_an_invalid_one`.

@@ -3,11 +3,16 @@
 use std::process::Command;
 use std::sync::Arc;
 
+use commonware_runtime::{Runner, tokio as runtime};
+use meterchain_consensus::{SteadyContext, read_journal_certificates};
+use meterchain_platform::Clocks;
+use meterchain_storage::archive::ArchiveConfig;
 use meterchain_storage::{DiskFileSystem, HistoryConfig, HistoryStore};
+use meterchain_types::get_block_time_us;
 use serde_json::Value;
 
 use crate::archive_restore::start_node;
-use crate::support::{TestDevnet, get_json, is_ready, wait_until};
+use crate::support::{TestDevnet, Workspace, get_json, is_ready, wait_until};
 
 pub fn copy_files(devnet: &TestDevnet, source: &str, destination: &str) {
     let mut command = Command::new("cp");
@@ -247,12 +252,25 @@ fn chain_resume_keeps_blocks_whose_certificates_are_only_in_the_journal() {
         HistoryStore::open(Arc::new(files), HistoryConfig::default()).unwrap()
     };
     devnet.wait_for_height("p0", 6);
+    // A certificate reaches the journal's file with the next vote, which need not be for the next
+    // block. No block gets a vote a second before its time.
+    let min_time_us = Clocks::system().wall.now_us() + 1_000_000;
+    wait_until("a vote follows the certificate of block 6", || {
+        let block = devnet.get_json("p0", &format!("/v1/blocks/{}", devnet.get_height("p0")));
+        get_block_time_us(block["slot"].as_u64().unwrap()).unwrap() > min_time_us
+    });
     devnet.run_verb("kill p0");
+    copy_files(&devnet, "net/nodes/p0/data/consensus", "journal");
+    let journal_path = devnet.get_path("journal");
+    let config = runtime::Config::new().with_storage_directory(&journal_path);
+    let certificates = runtime::Runner::new(config).start(|context| async {
+        let context = SteadyContext::new(context, &journal_path);
+        read_journal_certificates(&context, 0).await.unwrap()
+    });
     let history_path = "net/nodes/p0/data/history";
     std::fs::rename(devnet.get_path(history_path), devnet.get_path("original")).unwrap();
     let (original, history) = (open_history("original"), open_history(history_path));
-    // A certificate reaches the journal's file only with a later vote.
-    let blocks = (0..original.get_final_height().unwrap().unwrap() - 2)
+    let blocks = (0..=original.get_final_height().unwrap().unwrap())
         .map(|height| original.read_block(height).unwrap().unwrap());
     let blocks = Vec::from_iter(blocks);
     history.append_final(&blocks[..1]).unwrap();
@@ -262,8 +280,11 @@ fn chain_resume_keeps_blocks_whose_certificates_are_only_in_the_journal() {
     drop(history);
     let height = blocks
         .iter()
-        .rposition(|block| block.certificate.is_some())
+        .rposition(|block| {
+            (certificates.iter()).any(|certificate| certificate.block_id == block.block.id())
+        })
         .unwrap();
+    assert!(height >= 6, "the journal ends at block {height}");
 
     let resume = "chain resume --config net/nodes/p0/config.toml --height";
     (devnet.run_command(&format!("{resume} 0")))
@@ -343,4 +364,28 @@ fn known_issue_node_without_peers_serves_no_abandoned_block() {
         get_json(&devnet.get_url("f0"), "/v1/blocks/1").is_err(),
         "known issue: a node without peers serves abandoned blocks"
     );
+}
+
+#[test]
+fn chain_is_not_created_over_archived_blocks() {
+    let workspace = Workspace::new();
+    workspace.run_json("devnet backfill --dir net --producers 1 --accounts 10 --blocks 300 --transactions-per-block 1");
+    let devnet = TestDevnet::from_workspace(workspace);
+    let archive_directory = devnet.get_path("archive");
+    std::fs::create_dir(&archive_directory).unwrap();
+    devnet.edit_config("p0", |config| {
+        config.archive = Some(ArchiveConfig {
+            directory: Some(archive_directory.clone()),
+            ..ArchiveConfig::default()
+        });
+    });
+    devnet.run_verb("start p0");
+    wait_until("the archive has a pack", || {
+        let mut entries = std::fs::read_dir(&archive_directory).unwrap();
+        entries.any(|entry| (entry.unwrap().path().join("blocks/000000000000.pack")).exists())
+    });
+    devnet.run_verb("kill p0");
+    devnet.wipe_node("p0");
+    (devnet.run_command("chain create --config net/nodes/p0/config.toml"))
+        .expect_failure("the archive has the final block");
 }

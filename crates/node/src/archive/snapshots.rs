@@ -98,3 +98,103 @@ impl SnapshotArchiver {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use commonware_runtime::{Spawner, Supervisor};
+    use meterchain_platform::WorkerPool;
+    use meterchain_state::WriteSet;
+    use meterchain_storage::{
+        FileSystem, HistoryConfig, MemoryFileSystem, StateConfig, StateStore,
+    };
+    use meterchain_testkit::TestChain;
+    use meterchain_types::{Block, BlockHeader, Commitment, FinalBlock, Signature, SignedHeader};
+
+    use super::*;
+    use crate::data_directory::run_with_storage;
+    use crate::snapshots::SnapshotWriter;
+
+    /// Returns the files of a state with one record.
+    fn store_state(chain: &TestChain, value: &'static str) -> MemoryFileSystem {
+        let files = MemoryFileSystem::default();
+        let store = StateStore::open(Arc::new(files.clone())).unwrap();
+        let writes = WriteSet::from_iter([(Bytes::from("key"), Some(Bytes::from(value)))]);
+        let state = store.get_empty_state().with_commitment(Commitment::Ordered);
+        let state = state.unwrap().apply(writes, &WorkerPool::inline()).unwrap();
+        let header = BlockHeader {
+            state_root: state.root(),
+            ..BlockHeader::clone(&chain.head.header)
+        };
+        store.finalize(&SignedHeader::new(header, Signature::ZERO), &state);
+        store.checkpoint().unwrap();
+        files
+    }
+
+    fn copy_pages(source: &MemoryFileSystem, destination: &MemoryFileSystem) {
+        let names = source.list_files().unwrap();
+        for name in names.iter().filter(|name| name.ends_with(".pages")) {
+            let file = source.open_file(name).unwrap();
+            let mut bytes = vec![0; file.get_length().unwrap() as usize];
+            file.read_at(0, &mut bytes).unwrap();
+            (destination.open_file(name).unwrap().write_at(0, &bytes)).unwrap();
+        }
+    }
+
+    #[test]
+    fn part_with_valid_checksums_and_the_wrong_hash_is_not_archived() {
+        let (mut chain, directory) = (TestChain::default(), tempfile::tempdir().unwrap());
+        let config = ArchiveConfig {
+            directory: Some(directory.path().to_owned()),
+            snapshot_interval_blocks: 1.try_into().ok(),
+            ..ArchiveConfig::default()
+        };
+        let archive = config.open_archive(chain.chain.id()).unwrap();
+        let history_files = Arc::new(MemoryFileSystem::default());
+        let history = HistoryStore::open(history_files.clone(), HistoryConfig::default()).unwrap();
+        let genesis_block = FinalBlock {
+            block: Block {
+                header: chain.head.header.clone(),
+                entries: Arc::default(),
+            },
+            certificate: None,
+        };
+        (history.append_final(&[genesis_block, chain.append_final_block(&[])])).unwrap();
+        let files = store_state(&chain, "first");
+        let state_config = StateConfig {
+            cache_bytes: 0,
+            ..StateConfig::default()
+        };
+        let store = StateStore::open_with_config(Arc::new(files.clone()), state_config).unwrap();
+        chain.head.state = store.load_checkpoint().unwrap().unwrap().1;
+        let (_sender, final_state) = tokio::sync::watch::channel(chain.head.clone());
+        run_with_storage(&directory.path().join("runtime"), |context| async move {
+            let (server, requests) = SnapshotServer::new(context.child("server"));
+            let writer = SnapshotWriter {
+                server: server.clone(),
+                chain_id: chain.chain.id(),
+                history: history.clone(),
+                files: history_files,
+                min_free_bytes: 0,
+                final_state,
+            };
+            (context.child("writer")).spawn(|context| writer.run(context, requests));
+            server.get_snapshot(Some(1)).await.unwrap();
+            let archive_snapshot = || {
+                SnapshotArchiver::new(&config, &archive, &history, &server)
+                    .archive_snapshot_if_due()
+            };
+
+            copy_pages(&store_state(&chain, "other"), &files);
+            let error = archive_snapshot().unwrap_err();
+            assert_eq!(error.to_string(), "this node's state is corrupt");
+            assert_eq!(archive.get_error_count(), 1);
+            assert!(archive.list_snapshots(1).unwrap().is_empty());
+
+            copy_pages(&store_state(&chain, "first"), &files);
+            archive_snapshot().unwrap();
+            assert_eq!(archive.list_snapshots(1).unwrap(), [1]);
+        });
+    }
+}

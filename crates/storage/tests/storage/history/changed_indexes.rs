@@ -89,6 +89,44 @@ fn a_block_without_ordinals_is_not_skipped_by_a_scan() {
 }
 
 #[test]
+fn changed_offsets_hide_no_entry_from_a_later_page() {
+    // The entry count, three compressed frames, and the frame of the offsets' differences.
+    type ChunkPrefix = (u32, [Vec<u8>; 3], Vec<u8>);
+    const FRAME_MAGIC: [u8; 4] = 0xfd2f_b528_u32.to_le_bytes();
+    const SKIPPABLE_FRAME_MAGIC: u32 = 0x184d_2a50;
+
+    let mut chain = create_chain(9);
+    let entries = (0..50).map(|salt| create_entry(get_sender(0), get_block_slot(9), salt));
+    chain.push(create_block(chain.last(), entries.collect()));
+    while chain.len() < 49 {
+        chain.push(create_block(chain.last(), Vec::new()));
+    }
+    let is_forged = Cell::new(false);
+    let objects = Arc::<MemoryStore>::default();
+    archive_history(&create_node(&objects, &chain)).unwrap();
+    forge_pack(&objects, 8, |payload| {
+        if payload.get(8..12) != Some(&FRAME_MAGIC) {
+            return;
+        }
+        let prefix: ChunkPrefix = borsh::BorshDeserialize::deserialize(&mut &*payload).unwrap();
+        let (end, frame_bytes) = (encode(&prefix).len(), prefix.2.len());
+        let mut frame = zstd::bulk::compress(&vec![0; 8 * prefix.0 as usize], 3).unwrap();
+        let padding = vec![0_u8; frame_bytes - frame.len() - 8];
+        frame.extend(encode(&(SKIPPABLE_FRAME_MAGIC, padding)));
+        payload[end - frame_bytes..end].copy_from_slice(&frame);
+        is_forged.set(true);
+    });
+    assert!(is_forged.get());
+    let mut expected = list_transactions(&chain);
+    expected.retain(|stored| stored.entry.transaction.sender == get_sender(0));
+    expected.reverse();
+    let reader = create_reader(&objects, &chain, chain.len() - 1);
+    let transactions = read_all_pages(&reader, &get_sender(0)).unwrap();
+    assert_eq!(transactions.len(), expected.len());
+    assert_eq!(transactions, expected);
+}
+
+#[test]
 fn an_index_is_verified_once_and_again_if_its_digest_is_damaged() {
     let mut chain = create_chain(1);
     let entries = (0..20_000).map(|salt| create_entry(get_sender(0), get_block_slot(1), salt));
