@@ -389,13 +389,16 @@ fn upgrade_that_breaks_an_index_or_past_events_is_refused() {
     deploy_version(Some(("by_score", "u64::MAX - score")), fields, "")
         .expect_failure(missing_entry);
     deploy_version(Some(("by_rank", "score")), fields, "").expect_failure(missing_entry);
+    devnet.run_json("contract pause quest --devnet net");
     deploy_version(Some(("by_score", "score.min(100)")), fields, "").expect_success();
+    devnet.run_json("contract resume quest --devnet net");
     deploy_version(None, fields, "").expect_success();
     deploy_version(Some(("by_score", "score")), fields, "")
         .expect_failure("index by_score: a version without it may have changed rows");
 
     deploy_version(Some(("by_rank", "score")), fields, "--force").expect_success();
     set_score();
+    devnet.run_json("contract pause quest --devnet net");
     deploy_version(Some(("by_rank", "score.min(100)")), fields, "").expect_success();
 }
 
