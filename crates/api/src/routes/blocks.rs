@@ -103,7 +103,18 @@ pub async fn list_headers(
         .saturating_sub(range.limit.0 as u64)
         .max(first_height);
     let from_height = range.from_height.unwrap_or(latest_page_start);
+    let reads_archive = scope.context.is_archived(from_height);
     let read = move |scope: &RequestScope| {
+        let find_lost_end = |height| match scope.context.services.history.read_header(height) {
+            Err(LocalFault::LostBlocks { next_height }) => Some(Ok(next_height)),
+            result => result.err().map(Err),
+        };
+        // The latest page starts after lost blocks.
+        let from_height = match range.from_height {
+            None if reads_archive => ((from_height..=final_height).rev().find_map(find_lost_end))
+                .unwrap_or(Ok(from_height))?,
+            _ => from_height,
+        };
         let heights = (from_height..=final_height).take(range.limit.0);
         let blocks = heights.map(|height| {
             read_at_height(
@@ -120,7 +131,6 @@ pub async fn list_headers(
             blocks: blocks.collect::<ApiResult<_>>()?,
         }))
     };
-    let reads_archive = scope.context.is_archived(from_height);
     scope.read_stored_payload(reads_archive, read).await
 }
 
@@ -156,9 +166,9 @@ fn read_at_height<T>(
     }
     let history = &context.services.history;
     let describe_gap = |fault| match history.find_archive_gap(height) {
-        Some(gap) => ApiError::from(fault)
+        Some(gap) if !matches!(fault, LocalFault::LostBlocks { .. }) => ApiError::from(fault)
             .with_details(json!({ "from_height": gap.start, "to_height": gap.end - 1 })),
-        None => ApiError::from(fault),
+        _ => ApiError::from(fault),
     };
     match read(history, height).map_err(describe_gap)? {
         Some(value) => Ok(value),

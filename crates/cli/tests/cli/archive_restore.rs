@@ -416,9 +416,14 @@ fn a_recovery_from_a_snapshot_records_its_gap_and_archives_a_snapshot() {
     });
     let totals_path = format!("/v1/accounts/player0/totals?cursor={height}-0");
     for path in ["/v1/blocks/400", &totals_path] {
-        let error = get_json(&url, path).unwrap_err();
-        assert_eq!(error.code(), Some("history_unavailable"));
+        let Err(meterchain_client::ClientError::Api { error, .. }) = get_json(&url, path) else {
+            panic!("expected an error for {path}");
+        };
+        assert_eq!(error.code, "history_unavailable");
+        assert_eq!(error.details.get("first_height"), Some(&height.into()));
     }
+    let page = devnet.get_json("f0", "/v1/blocks?limit=1000");
+    assert_eq!(page["blocks"][0]["height"], height);
     let history = devnet.run_json(&format!("account history player0 --url {url} --limit 1000"));
     assert_eq!(history["first_height"], height);
 }

@@ -15,6 +15,7 @@ use super::index_file::get_index_name;
 use super::log::{SegmentLog, check_certificate, get_log_name};
 use super::pack_ids::{PACK_IDS_FILE_NAME, PackIds};
 use super::pack_range::{PackRange, get_pack_name};
+use super::record::RecordFile;
 use super::segment::Segment;
 use super::{HistoryConfig, HistoryStore};
 
@@ -125,9 +126,14 @@ impl HistoryStore {
         if self.0.archive.is_some() {
             return Ok(());
         }
-        while self.should_remove_pack()? {
-            self.remove_oldest_pack()?;
-        }
+        let remove_pack = || match self.should_remove_pack()? {
+            true => self.remove_oldest_pack().map(|()| true),
+            false => Ok(false),
+        };
+        while remove_pack().or_else(|error| match error.is_corruption() {
+            true => self.remove_damaged_packs(),
+            false => Err(error),
+        })? {}
         self.remove_segments(self.count_excess_segments()?)
     }
 
@@ -162,6 +168,36 @@ impl HistoryStore {
         if !packs.heights.is_empty() {
             packs.first_slot = self.open_local_pack(packs.heights.start)?.header.first_slot;
         }
+        self.shorten_packs(&previous, packs)
+    }
+
+    /// Removes the oldest pack without reading it, and the unreadable ones that follow it, unless a
+    /// restart needs them. Returns whether it did.
+    fn remove_damaged_packs(&self) -> error::Result<bool> {
+        let (previous, required_slot) = (self.get_catalog(), self.find_oldest_required_slot()?);
+        let mut packs = previous.packs.clone();
+        let next = loop {
+            packs.heights.start = self.get_pack_heights(packs.heights.start).end;
+            match self.find_header(packs.heights.start) {
+                Err(error) if error.is_corruption() && !packs.heights.is_empty() => {}
+                header => break header?,
+            }
+        };
+        let Some(next) = next.filter(|next| next.slot < required_slot) else {
+            return Ok(false);
+        };
+        (packs.first_slot, packs.byte_count) = (next.slot, 0);
+        // The original length of a damaged file is unknown.
+        for height in packs.list_start_heights(self.0.config.pack_block_count) {
+            match RecordFile::open(&*self.0.file_system, &get_pack_name(height)) {
+                Err(HistoryError::MissingFile { .. }) => {}
+                file => packs.byte_count += file?.get_length()?,
+            }
+        }
+        self.shorten_packs(&previous, packs).map(|()| true)
+    }
+
+    fn shorten_packs(&self, previous: &Catalog, packs: PackRange) -> error::Result<()> {
         // The ids of a snapshot complete only a history that still starts at it.
         if previous.base.transaction_ids.is_some() {
             let mut base = Base::clone(&previous.base);
@@ -171,7 +207,7 @@ impl HistoryStore {
         }
         packs.store(&*self.0.file_system)?;
         Arc::make_mut(&mut self.0.catalog.lock()).packs = packs;
-        self.remove_unlisted_files(&previous)
+        self.remove_unlisted_files(previous)
     }
 
     fn count_excess_segments(&self) -> error::Result<usize> {

@@ -275,3 +275,31 @@ fn a_damaged_block_in_the_log_that_prevents_packing_stops_the_node() {
     store.pack_blocks().unwrap_err();
     assert!(matches!(store.maintain(5), Err(LocalFault::Corruption(_))));
 }
+
+#[test]
+fn pruning_without_an_archive_passes_missing_and_damaged_packs() {
+    let chain = create_chain(40);
+    let mut config = HistoryConfig {
+        segment_bytes: 10_000,
+        ..create_config()
+    };
+    for (heights, is_missing) in itertools::iproduct!([&[0][..], &[4], &[0, 4, 12]], [true, false])
+    {
+        config.retention_bytes = None;
+        let (file_system, store) = create_store(&chain, &config);
+        pack_history(&store).unwrap();
+        for height in heights {
+            match is_missing {
+                true => file_system
+                    .remove_file(&format!("{height:012}.pack"))
+                    .unwrap(),
+                false => flip_local_bit(&file_system, *height, 20),
+            }
+        }
+        config.retention_bytes = Some(0);
+        let store = open_store(&file_system, &config).unwrap();
+        store.maintain(39).unwrap();
+        assert!(store.get_first_height().unwrap() > Some(16));
+        compare_with_chain(&open_store(&file_system, &config).unwrap(), &chain).unwrap();
+    }
+}
