@@ -419,3 +419,20 @@ fn a_gap_that_no_recovery_has_caused_stays_a_failure() {
         assert!(link_packs(&reader, true).is_err(), "{missing_height}");
     }
 }
+
+#[test]
+fn the_record_of_a_filled_gap_explains_no_later_damage() {
+    let chain = create_chain(40);
+    for (height, is_missing) in itertools::iproduct!([8, 12], [true, false]) {
+        let objects = Arc::<MemoryStore>::default();
+        archive_history(&create_node(&objects, &chain[..8])).unwrap();
+        (create_late_writer(&objects, &chain, 14).declare_lost_blocks()).unwrap();
+        archive_history(&create_node(&objects, &chain)).unwrap();
+        match is_missing {
+            true => objects.objects.lock().remove(&get_pack_key(height)),
+            false => objects.objects.lock().insert(get_pack_key(height), vec![0]),
+        };
+        let result = create_reader(&objects, &chain, 34).read_block(height);
+        assert!(matches!(result, Err(LocalFault::Archive(_))), "{result:?}");
+    }
+}
