@@ -7,7 +7,10 @@ a new account, which overwrote the guest's only key, and an undecided transfer w
 
 **Fix.** The backups have no timeout. Only the tabs' claims keep it, because `localStorage` has the entry by then.
 
-**Cost.** The game's start and each call wait for as long as IndexedDB does, also behind a tab that the browser has
-frozen within a transaction. A browser that denies IndexedDB, or aborts a write, still works without that backup.
+A tester of this fix then blocked one tab's calls with another's `alert()`, which held a transaction open. The outbox's
+transactions now end without their page.
 
-**Test.** `web/tests/tabs.test.ts`, "a call after a crash waits for the backup…".
+**Cost.** The game's start and each call wait for as long as IndexedDB does. A tab that stops while it creates a
+database, or within a transaction of the game's keys, still holds up the others until it continues. A browser that denies IndexedDB, or aborts a write, still works without that backup.
+
+**Test.** `web/tests/tabs.test.ts`, "a call after a crash waits for the backup…" and "a dialog after…".

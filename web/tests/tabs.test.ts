@@ -3,6 +3,7 @@
 import type { Browser } from "playwright-core";
 import { beforeAll, expect, test } from "vitest";
 
+import { raceTimeout } from "../../sdk/typescript/src/timers.js";
 import { Devnet } from "../../sdk/typescript/tests/devnet.js";
 import { clickButton, getButton, getField, launchBrowser, openPage, openTab, signIn } from "./browser.js";
 import { FaultProxy } from "./proxy.js";
@@ -113,3 +114,33 @@ test("an executed call returns in the task that removes it from localStorage, so
   })()`;
   expect(await page.evaluate(script)).toBe(false);
 });
+
+test.each(["getAll", "put"])(
+  "a dialog after %s on the backup does not block another tab's call",
+  async (method) => {
+    const proxy = await FaultProxy.start(devnet.getUrl());
+    const page = await openPage(browser, `${proxy.url}/explorer`);
+    const tab = await openTab(page.context(), page.url());
+    const createCallScript = (account: string) => `(async () => {
+    const client = new (await import("/client.js")).Client(location.origin, { retryTimeoutMs: 60000 });
+    const arcade = await client.loadContract("arcade");
+    return (await arcade.callAction(await client.getDevnetSigner("${account}"), "roll", {})).receipt.outcome;
+  })()`;
+    const dialogEvent = page.waitForEvent("dialog");
+    await page.evaluate(`{
+    const original = IDBObjectStore.prototype.${method};
+    IDBObjectStore.prototype.${method} = function (...args) {
+      if (this.name === "outbox") {
+        IDBObjectStore.prototype.${method} = original;
+        queueMicrotask(() => alert());
+      }
+      return original.apply(this, args);
+    };
+    void ${createCallScript("player5")};
+  }`);
+    const dialog = await dialogEvent;
+    const outcome = await raceTimeout(tab.evaluate(createCallScript("player6")), 60_000);
+    await dialog.dismiss();
+    expect(outcome).toBe("executed");
+  },
+);

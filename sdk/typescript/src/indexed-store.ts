@@ -32,6 +32,23 @@ export class IndexedStore<T extends { id: string }> {
     return event?.type === "complete";
   }
 
+  /** Like {@link updateStore}, but the transaction ends without this page, which may be closed or show a dialog by then. */
+  commitRequests(
+    addRequests: (store: IDBObjectStore) => void,
+    durability?: IDBTransactionDurability,
+  ): Promise<boolean> {
+    return this.updateStore((store) => {
+      addRequests(store);
+      store.transaction.commit();
+    }, durability);
+  }
+
+  async readRecords(): Promise<T[]> {
+    let request: IDBRequest<T[]> | undefined;
+    const isCommitted = await this.commitRequests((store) => (request = store.getAll() as IDBRequest<T[]>));
+    return isCommitted ? (request?.result ?? []) : [];
+  }
+
   /** Like {@link updateStore}, for an `update` that depends on the records. */
   async updateRecords(
     update: (records: T[], store: IDBObjectStore) => void,

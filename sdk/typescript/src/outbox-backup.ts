@@ -34,22 +34,25 @@ export class OutboxBackup {
 
   /** Resolves once `record` is on disk. Its transaction must be in the store already. */
   async addRecord(record: BackupRecord): Promise<void> {
-    await this.#records.updateStore((store) => store.put(record), "strict");
+    await this.#records.commitRequests((store) => store.put(record), "strict");
   }
 
   /** A crash can undo a removal from the store, so it is recorded. Resolves once that record is on disk. */
   async removeRecord(id: string): Promise<void> {
     const record = { id, removalTimeMs: Date.now() };
-    await this.#records.updateStore((store) => {
-      store.put(record);
-      // The page may close as soon as it has the outcome.
-      store.transaction.commit();
-    }, "strict");
+    await this.#records.commitRequests((store) => store.put(record), "strict");
     if (performance.now() - this.#pruningTime < PRUNING_INTERVAL_MS) return;
     this.#pruningTime = performance.now();
-    void this.#records.updateRecords((records, store) => {
+    void this.#applyRemovals();
+  }
+
+  /** Applies each record of a removal, and returns the other records. */
+  async #applyRemovals(): Promise<BackupRecord[]> {
+    const records = await this.#records.readRecords();
+    await this.#records.commitRequests((store) => {
       for (const record of records) if ("removalTimeMs" in record) this.#applyRemoval(record, store);
     });
+    return records.filter((record) => "callId" in record);
   }
 
   /** Repeats a removal that the store has lost, or else deletes its record after `REMOVAL_LIFETIME_MS`. */
@@ -67,21 +70,13 @@ export class OutboxBackup {
 
   async #restoreMissingTransactions(): Promise<void> {
     const isMissing = (id: string) => !this.#store.hasTransaction(id);
-    let missingIds: string[] = [];
-    await this.#records.updateRecords((records, store) => {
-      for (const record of records) {
-        if ("removalTimeMs" in record) this.#applyRemoval(record, store);
-        else if (isMissing(record.id)) missingIds.push(record.id);
-      }
-    });
+    let missingIds = (await this.#applyRemovals()).map(({ id }) => id).filter(isMissing);
     if (missingIds.length === 0) return;
     // Another tab may be adding or removing them.
     await sleep(STORAGE_ROUND_TRIP_MS);
     missingIds = missingIds.filter(isMissing);
-    await this.#records.updateRecords((records) => {
-      for (const record of records)
-        if ("callId" in record && missingIds.includes(record.id))
-          this.#store.addTransaction(record.chainId, record.callId, record);
-    });
+    for (const record of await this.#records.readRecords())
+      if ("callId" in record && missingIds.includes(record.id))
+        this.#store.addTransaction(record.chainId, record.callId, record);
   }
 }

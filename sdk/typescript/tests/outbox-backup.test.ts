@@ -16,14 +16,13 @@ test.each([
   const objectStore = {
     put: (record: { id: string }) => records.set(record.id, record),
     delete: (id: string) => records.delete(id),
+    getAll: () => ({ result: [...records.values()] }),
     transaction: { commit: vi.fn() },
   } as unknown as IDBObjectStore;
-  vi.spyOn(IndexedStore.prototype, "updateStore").mockImplementation((update) =>
-    Promise.resolve(update(objectStore)),
-  );
-  vi.spyOn(IndexedStore.prototype, "updateRecords").mockImplementation((update) =>
-    Promise.resolve(update([...records.values()], objectStore)),
-  );
+  vi.spyOn(IndexedStore.prototype, "updateStore").mockImplementation((update) => {
+    update(objectStore);
+    return Promise.resolve(true);
+  });
   const store = new TransactionStore(undefined);
   vi.spyOn(store, "hasTransaction").mockImplementation((id) => id === "pending");
   objectStore.put({ id: "pending", callId: "call" });
@@ -32,8 +31,10 @@ test.each([
   await backup.removeRecord("old");
   vi.advanceTimersByTime(600_000);
   await backup.removeRecord("recent");
+  await vi.advanceTimersByTimeAsync(0);
   expect([...records.keys()]).toEqual(["pending", "old", "recent"]);
   vi.advanceTimersByTime(60_000);
   await pruneRecords(backup);
+  await vi.advanceTimersByTimeAsync(0);
   expect([...records.keys()]).toEqual(["pending", "recent"]);
 });
