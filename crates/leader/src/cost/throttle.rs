@@ -21,7 +21,7 @@ const RECORD_LIFETIME_SLOTS: u64 = 1_200;
 /// have the same cause, and only while it lasts.
 const EXTERNAL_RECORD_LIFETIME_SLOTS: u64 = 4;
 const MAX_RECORD_COUNT: usize = 100_000;
-/// All producers together admit this fraction of the block budget from throttled senders.
+/// All producers together admit this fraction of the block budget through each bucket.
 const ADMISSION_DIVISOR: u64 = 100;
 /// Caps that amount, since the budget can be far above what producers sustain.
 const MAX_ADMISSION_FUEL: u64 = 6_000_000;
@@ -97,13 +97,14 @@ impl<K: PartialEq> Records<K> {
     }
 }
 
-/// One token bucket of fuel, shared by all throttled senders.
+/// Two token buckets of fuel, shared by all throttled senders.
 pub(crate) struct Throttle {
     records: Records<ActionKey>,
     external_records: Records<ExternalKey>,
     refill_fuel: u64,
-    /// Negative after a transaction whose estimate exceeded the level.
-    available_fuel: i128,
+    /// Negative after a transaction whose estimate exceeded the level. Repaying a large estimate takes
+    /// minutes, so the second bucket is for those above `refill_fuel`.
+    available_fuel: [i128; 2],
 }
 
 impl Throttle {
@@ -113,7 +114,7 @@ impl Throttle {
             records: Records(HashMap::default()),
             external_records: Records(HashMap::default()),
             refill_fuel,
-            available_fuel: BURST_SLOTS * i128::from(refill_fuel),
+            available_fuel: [BURST_SLOTS * i128::from(refill_fuel); 2],
         }
     }
 
@@ -121,7 +122,8 @@ impl Throttle {
         let slot = block.header.slot;
         self.refill_fuel = compute_refill_fuel(epoch);
         let refill_fuel = i128::from(self.refill_fuel);
-        self.available_fuel = (self.available_fuel + refill_fuel).min(BURST_SLOTS * refill_fuel);
+        self.available_fuel =
+            (self.available_fuel).map(|fuel| (fuel + refill_fuel).min(BURST_SLOTS * refill_fuel));
         for entry in block.entries.iter() {
             let (sender, fuel) = (entry.transaction.sender, entry.receipt.fuel);
             if entry.receipt.outcome() != Outcome::Rejected {
@@ -178,8 +180,16 @@ impl Throttle {
         Some(record.max_fuel)
     }
 
+    fn select_bucket(&self, estimated_fuel: u64) -> usize {
+        usize::from(estimated_fuel > self.refill_fuel)
+    }
+
     pub fn check_budget(&self, transaction: &Transaction) -> Result<(), Refusal> {
-        if self.available_fuel <= 0 && self.get_throttled_fuel(transaction).is_some() {
+        let is_exhausted = |fuel| self.available_fuel[self.select_bucket(fuel)] <= 0;
+        if self
+            .get_throttled_fuel(transaction)
+            .is_some_and(is_exhausted)
+        {
             let Transaction {
                 sender: account,
                 contract,
@@ -196,7 +206,9 @@ impl Throttle {
     }
 
     pub fn consume_budget(&mut self, transaction: &Transaction) {
-        self.available_fuel -= i128::from(self.get_throttled_fuel(transaction).unwrap_or(0));
+        if let Some(fuel) = self.get_throttled_fuel(transaction) {
+            self.available_fuel[self.select_bucket(fuel)] -= i128::from(fuel);
+        }
     }
 }
 
@@ -204,4 +216,36 @@ fn compute_refill_fuel(epoch: &EpochConfig) -> u64 {
     let fuel_per_slot =
         (epoch.parameters.fuel_per_slot / ADMISSION_DIVISOR).min(MAX_ADMISSION_FUEL);
     (fuel_per_slot / epoch.producers.len().max(1) as u64).max(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use meterchain_testkit::TestChain;
+
+    use super::*;
+
+    #[test]
+    fn heavy_rejections_leave_the_budget_of_senders_with_light_ones() {
+        let mut chain = TestChain::default();
+        let mut throttle = Throttle::new(&chain.head.epoch);
+        let [light, heavy] =
+            [("player0", 1_000), ("player1", 400_000_000)].map(|(sender, fuel)| {
+                let sign_call = || chain.sign_transaction(chain.create_script(sender, &[]));
+                for _ in 0..MIN_REJECTION_COUNT {
+                    let slot = chain.next_slot;
+                    throttle.record_rejection(
+                        &sign_call(),
+                        ErrorCode::ArithmeticOverflow,
+                        fuel,
+                        slot,
+                    );
+                }
+                sign_call()
+            });
+        throttle.check_budget(&heavy).unwrap();
+        throttle.consume_budget(&heavy);
+        throttle.apply_final(&chain.append_block(&[]), &chain.head.epoch);
+        throttle.check_budget(&heavy).unwrap_err();
+        throttle.check_budget(&light).unwrap();
+    }
 }
