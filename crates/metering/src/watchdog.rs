@@ -21,6 +21,8 @@ const PROTECTED_FUEL_PER_US: u64 = 250;
 const INTERPRETED_FUEL_PER_US: u64 = 125;
 /// A run that has drawn and taken longer is not cancelled, since its block has no time for a second.
 const MAX_REPEATED_NS: u64 = 16_000_000;
+/// A run that has drawn and taken longer reports a delay, so that its view can be extended.
+const MIN_REPORTED_DRAW_US: u64 = 16_000;
 /// A run that the rules forbid to end with a receipt is abandoned this long after its limit.
 pub const LAST_RESORT_DELAY_US: u64 = 64_000;
 /// The resources that a run uses after its draw raise its limit by up to this much.
@@ -202,7 +204,10 @@ impl Limits {
         if cost.has_drawn {
             // Loading a page takes CPU time too, and the reservation covers only fuel.
             let extra_us = compute_slow_us(self.draw_resource_us).min(MAX_DRAW_OVERRUN_US);
-            if extra_us > 0 && elapsed_us > self.trial.draw_elapsed_us {
+            // A view's timeouts also count the time for which a CPU limit stops this thread.
+            if elapsed_us > MIN_REPORTED_DRAW_US
+                || extra_us > 0 && elapsed_us > self.trial.draw_elapsed_us
+            {
                 report_delay();
             }
             let limit_us = self.trial.draw_elapsed_us.saturating_add(extra_us);

@@ -1,6 +1,7 @@
 //! Runs that end without a receipt: the trial limit, the real-time stop and cancelled replays.
 
 use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -11,7 +12,7 @@ use meterchain_metering::{
     Checkpoint, CheckpointKind, InputSource, Interruption, MeterValue, Recorder, RecorderConfig,
     TimeRange, TimeStop, Watchdog,
 };
-use meterchain_platform::{CpuClock, WorkerPool};
+use meterchain_platform::{CpuClock, WorkerPool, observe_disk_waits};
 use meterchain_testkit::Step::{self, *};
 use meterchain_testkit::{TestChain, create_steady_clocks};
 use meterchain_types::{ErrorCode, Hash, Rules, Transaction};
@@ -480,6 +481,30 @@ fn known_issue_reads_beyond_the_longest_extension_cancel_a_draw() {
         codes.contains(&None),
         "known issue: seconds of reads cancel a draw"
     );
+}
+
+#[test]
+fn long_run_within_its_limit_reports_a_delay_only_after_a_draw() {
+    let chain = create_chain_with_rules(Rules::LATEST, 1_000);
+    let scripts: [&[Step]; 3] = [
+        &[Reserve(200_000_000), Draw(1), Loop(500_000)],
+        &[Reserve(200_000_000), Loop(500_000)],
+        &[Reserve(200_000_000), Draw(1)],
+    ];
+    let results = scripts.map(|script| {
+        let has_reported = Rc::new(Cell::new(false));
+        let flag = has_reported.clone();
+        let (calls, mut builder) = ([sign_script(&chain, script, 200_000)], chain.start_block());
+        let report = observe_disk_waits(
+            move || flag.set(true),
+            || builder.execute_batch(&calls, TrialLimit::NONE, |_| false),
+        );
+        (
+            report.unwrap().entries[0].receipt.error_code,
+            has_reported.get(),
+        )
+    });
+    assert_eq!(results, [(None, true), (None, false), (None, false)]);
 }
 
 /// After a restart, each row's page must be decoded and hashed, although no read waits for the disk.
