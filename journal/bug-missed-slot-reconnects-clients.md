@@ -11,8 +11,8 @@ with which the client waits until the block is 1,400 ms old. A higher limit for 
 delays each failover. The slowest move across a follower's partition took 1.1 s in three runs, against 1.1 to 1.4 s.
 
 **Cost.** A client leaves 500 ms later if its follower is cut off together with its parent, or has raised its thresholds
-after several changes of parent. Producers have no parent and release 0.3.0 lacks the field, so their clients still
-reconnect.
+after several changes of parent. Release 0.3.0 lacks the field, so its clients still reconnect. Producers got
+[their own fix](bug-missed-slot-reconnects-producers-clients.md).
 
 **Test.** "one missed slot makes no waiting client reconnect" in `sdk/typescript/tests/scripted-sockets.test.ts`, "a
 socket's status says whether the follower is cut off" in `followers.test.ts`, and

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use crate::SyncStatus;
 use crate::address_book::Role;
+use crate::error::PeerError;
 use crate::peer::Peer;
 use crate::relay::{ParentCommand, is_clearly_longer, is_usable_subtree};
 use crate::runtime::{Runtime, run_with_timeout};
@@ -136,11 +137,14 @@ pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<Shared>) {
             && shared.get_sync_status() < SyncStatus::FarBehind
             && SyncStatus::from_heights(shared.get_applied_height(), shared.get_queued_height())
                 < SyncStatus::Behind;
-        let Ok((offered_route, peer_status)) = Peer::connect(&context, &shared, &address)
-            .await
-            .map(|peer| (peer.get_route(), peer.status))
-        else {
-            continue;
+        let (offered_route, peer_status) = match Peer::connect(&context, &shared, &address).await {
+            Ok(peer) => (peer.get_route(), peer.status),
+            // A producer has no parent to tell it of new blocks, and a catch-up waits for distant peers.
+            Err(PeerError::Timeout) if depth == 0 && stalled_ticks >= LONG_STALL_TICKS => {
+                shared.update_sync(SyncState::request_catch_up);
+                continue;
+            }
+            Err(_) => continue,
         };
         if can_judge_parent {
             lateness_score = update_lateness_score(&context, &shared, depth, lateness_score).await;

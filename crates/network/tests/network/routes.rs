@@ -256,3 +256,14 @@ fn node_catches_up_and_attaches_over_a_round_trip_of_seconds() {
         });
     }
 }
+
+#[test]
+fn producer_notices_its_lag_over_a_round_trip_of_1800_ms() {
+    run_simulation(async |mut cluster| {
+        add_producers_at(&mut cluster, 2, 1_800).await;
+        cluster.nodes[1].host.state.lock().is_stalled = true;
+        cluster.run_slots(80).await;
+        let height = cluster.nodes[1].host.get_height();
+        assert!(height >= 40, "height={height}");
+    });
+}
