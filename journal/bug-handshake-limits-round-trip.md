@@ -23,3 +23,7 @@ not regain its consensus connections, and so reported itself stale.
 
 **Test.** `node_catches_up_and_attaches_over_a_round_trip_of_seconds` and
 `producer_notices_its_lag_over_a_round_trip_of_1800_ms`.
+
+**Changed test.** The new timers changed the simulation's random delays, and `delay_of_350_ms_makes_leaders_discard_drafts`
+failed: seed 1 discarded 1 draft instead of 2. Of seeds 1 to 60, 40 discard at least 2 with the old timeouts (118 in all),
+and 42 with the new ones (134). The test now checks all 60 runs, and requires 2 drafts of their median, not of seed 1.

@@ -60,7 +60,6 @@ Two testers who wrote none of these fixes compared every test that they changed.
 | `draw_that_the_disk_has_cancelled_suspends_its_action` | Two cancelled draws instead of one | One outage [suspended a game](bug-disk-outage-suspends-game.md) |
 | `leader_counts_a_cached_comparison_once_in_each_block` | It first uses up the uncounted parsing | The stricter count [limited ordinary games](bug-abi-estimate-limits-throughput.md) |
 | `nginx_reuses_its_connections_for_checks_and_requests` | 12 connections became fewer than one for each request | A check that times out on a busy machine adds one. The limit of 12 is back, with checks that cannot time out |
-| The known issue of large calls | 10 Mbit/s instead of 20 | Not recorded; no test covers 20 Mbit/s |
 | Two tests of the Rust client | No cases for nodes of 0.1.0 | The client's fallbacks for them are deleted |
 
 The test of [the first day's allowance](bug-window-first-day.md) became an ordinary one with no change of code.

@@ -394,11 +394,20 @@ fn message_loss_of_28_s_makes_a_producer_decline_turns() {
     assert_reached(&run_checked(&scenario), "node.declined_turns", 3);
 }
 
+/// Any change of a timer changes a seed's random delays, and a third of the seeds discard under 2 drafts.
 #[test]
 fn delay_of_350_ms_makes_leaders_discard_drafts() {
-    let mut scenario = Scenario::new(1, 4, 15_000);
-    scenario.add_fault(2_000, 13_000, 0..4, Fault::Delay { latency_ms: 350 });
-    assert_reached(&run_checked(&scenario), "node.discarded_drafts", 2);
+    let count_discarded_drafts = |seed| {
+        let mut scenario = Scenario::new(seed, 4, 15_000);
+        scenario.add_fault(2_000, 13_000, 0..4, Fault::Delay { latency_ms: 350 });
+        run_checked(&scenario).get_count("node.discarded_drafts")
+    };
+    let mut counts: Vec<_> = (1..=60_u64)
+        .into_par_iter()
+        .map(count_discarded_drafts)
+        .collect();
+    counts.sort_unstable();
+    assert!(counts[counts.len() / 2] >= 2, "{counts:?}");
 }
 
 /// Each delay starts just before a seal. The block arrives after the votes to nullify its view have
