@@ -6,7 +6,7 @@ Status: open.
 
 **Symptom.** Under versions 1 and 2 a player can cancel some losses, a failed payout is lost, and a sponsor can pay
 other debts. Up to version 3 a pending change can undo a revocation, a pause or a deployment, some overflows are charged, and owed calls can
-fill a game's quota.
+fill a game's quota. A thief's sponsorship also [outlasts a recovery](bug-sponsorship-outlasts-recovery.md).
 Event ids and history cursors are bare heights until version 4, [because 0.3.0 refuses
 others](bug-long-cursor-fails-in-upgrade.md), so they detect no recovery.
 

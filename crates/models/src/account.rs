@@ -51,6 +51,9 @@ pub struct AccountInfo {
     /// The number of actions since protocol version 4 that paused its contract.
     #[serde(default)]
     pub pause_count: u64,
+    /// The parts of `revocation_count` that concern its allowance, quota, right to deploy, role, ban and sponsorship.
+    #[serde(default)]
+    pub restriction_counts: [u64; 6],
     /// The latest 32 keys that were removed since protocol version 4, newest first.
     #[serde(default)]
     #[schema(value_type = Vec<schema::Hash>, required = false)]

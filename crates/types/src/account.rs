@@ -96,6 +96,18 @@ pub struct Role {
     pub actions_per_day: u32,
 }
 
+impl Role {
+    /// Returns whether `other` has each right of this role, and no lower limit.
+    pub(crate) fn is_subset(&self, other: &Self) -> bool {
+        self.can_create_accounts <= other.can_create_accounts
+            && self.can_recover <= other.can_recover
+            && self.max_allowance_us <= other.max_allowance_us
+            && self.can_ban <= other.can_ban
+            && self.can_pause <= other.can_pause
+            && self.actions_per_day <= other.actions_per_day
+    }
+}
+
 /// The bits of a role's first byte, which protocol version 2 reads as `can_create_accounts`.
 const CAN_CREATE_ACCOUNTS: u8 = 1;
 const CAN_RECOVER: u8 = 2;
@@ -218,6 +230,9 @@ pub struct AccountRevision {
     pub deployment_count: u64,
     /// The number of actions that paused its contract.
     pub pause_count: u64,
+    /// The parts of `revocation_count` that concern its allowance, quota, right to deploy, role, ban
+    /// and sponsorship.
+    pub restriction_counts: [u64; 6],
     /// The latest 32 keys that were removed, newest first. A key can occur repeatedly.
     pub revoked_keys: Vec<PublicKey>,
 }

@@ -83,7 +83,10 @@ impl SystemAction {
                 contract: account, ..
             }
             | Self::SetBanned { account, .. } => Some(*account),
-            Self::AddKey { .. } | Self::Deploy { .. } | Self::SetSponsorship { .. } => Some(sender),
+            Self::AddKey { .. }
+            | Self::RemoveKey { .. }
+            | Self::Deploy { .. }
+            | Self::SetSponsorship { .. } => Some(sender),
             _ => None,
         }
     }
@@ -109,7 +112,9 @@ impl SystemAction {
                 ..
             } => *storage_quota_bytes > account.storage_quota_bytes,
             Self::SetDeployPermission { can_deploy, .. } => *can_deploy,
-            Self::SetRole { role, .. } => role.is_some(),
+            Self::SetRole {
+                role: Some(role), ..
+            } => (account.role.as_ref()).is_none_or(|grant| !role.is_subset(&grant.role)),
             Self::SetBanned { is_banned, .. } => !is_banned,
             _ => false,
         }
@@ -129,6 +134,19 @@ impl SystemAction {
                 sponsorship.is_none() || account.sponsorship.is_some()
             }
             _ => self.accepts_account_base() && !self.depends_on_keys(account),
+        }
+    }
+
+    /// Returns the action's index in [`AccountRevision::restriction_counts`].
+    fn get_restriction_index(&self) -> Option<usize> {
+        match self {
+            Self::SetAllowance { .. } => Some(0),
+            Self::SetQuota { .. } => Some(1),
+            Self::SetDeployPermission { .. } => Some(2),
+            Self::SetRole { .. } => Some(3),
+            Self::SetBanned { .. } => Some(4),
+            Self::SetSponsorship { .. } => Some(5),
+            _ => None,
         }
     }
 
@@ -155,6 +173,10 @@ impl SystemAction {
             _ => return None,
         };
         *count = count.saturating_add(1);
+        if let Some(index) = self.get_restriction_index() {
+            let count = &mut revision.restriction_counts[index];
+            *count = count.saturating_add(1);
+        }
         revision.recovery_count =
             (revision.recovery_count).saturating_add(self.is_recovery(sender).into());
         revision.revoked_keys.splice(..0, removed_keys);
@@ -177,7 +199,7 @@ impl SystemAction {
         };
         let is_listed =
             |public_key: &PublicKey| (new_keys.iter()).any(|key| key.public_key == *public_key);
-        let replaced_value = match self {
+        let mut replaced_value = match self {
             Self::SetAllowance { .. } => encode(&account.window.allowance_us),
             Self::SetQuota { .. } => encode(&account.storage_quota_bytes),
             Self::SetDeployPermission { .. } => encode(&account.can_deploy),
@@ -195,8 +217,16 @@ impl SystemAction {
             Self::SetPaused {
                 is_paused: false, ..
             } => encode(&revision.pause_count),
+            Self::RemoveKey { public_key } => encode(&Vec::from_iter(
+                (revision.revoked_keys.iter()).filter(|key| *key == public_key),
+            )),
             _ => Vec::new(),
         };
+        // Only a sender who may change the value can advance its count, so the target of a
+        // restriction cannot make it stale.
+        if let Some(index) = self.get_restriction_index() {
+            replaced_value.extend(encode(&revision.restriction_counts[index]));
+        }
         let full_keys = (account.keys.iter()).filter(|key| key.scope == KeyScope::Full);
         let authority = if self.is_recovery(sender) {
             // A thief who does not know the new keys must not be able to make a recovery stale.

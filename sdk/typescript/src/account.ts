@@ -135,13 +135,7 @@ export function decodeAccount(bytes: Uint8Array): AccountRecord {
 /** The sender adds `key` to its own account. Adding a session key again changes its scope. */
 export function createAddKeyAction(key: AccountKey): Action {
   const encodedArgs = encodeValue(KEY_TYPE, convertKey(key), "key");
-  return {
-    contract: "system",
-    action: "add_key",
-    args: { key },
-    encodedArgs,
-    ...(key.scope === "full" && { keyChange: { keys: [key] } }),
-  };
+  return { contract: "system", action: "add_key", args: { key }, encodedArgs, keyChange: { keys: [key] } };
 }
 
 /** The sender removes a key from its own account. */
@@ -194,6 +188,21 @@ export function attachAccountBase(
     args: { ...(action.args as object), account_base: hex.encode(base) },
     encodedArgs: concatBytes(action.encodedArgs, base),
   };
+}
+
+/** Returns whether a change between two states of an account can have revoked the session key `publicKey`. */
+export function mayHaveRevokedKey(
+  previous: Json<Account>,
+  current: Json<Account>,
+  publicKey: string,
+): boolean {
+  const removalCount = (current.session_removal_count ?? 0) - (previous.session_removal_count ?? 0);
+  const removedKeys = (current.revoked_keys ?? []).slice(0, removalCount);
+  return (
+    current.revocation_count !== previous.revocation_count ||
+    removedKeys.length !== removalCount ||
+    removedKeys.includes(publicKey)
+  );
 }
 
 /** Returns the arguments without what {@link attachAccountBase} has appended, which differs between identical calls. */

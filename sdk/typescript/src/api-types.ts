@@ -54,6 +54,8 @@ export interface components {
        * @description How many of them were recoveries by another account.
        */
       recovery_count?: number;
+      /** @description The parts of `revocation_count` that concern its allowance, quota, right to deploy, role, ban and sponsorship. */
+      restriction_counts?: number[];
       /**
        * Format: uint64
        * @description The number of actions since protocol version 4 that could take a full key or a right from the account.

@@ -8,6 +8,7 @@ import {
   createAccountRequest,
   createAddKeyAction,
   getAccountPath,
+  mayHaveRevokedKey,
   parseAccount,
 } from "./account.js";
 import { checkCompatibility, Contract } from "./contract.js";
@@ -75,6 +76,7 @@ import {
 } from "./transport.js";
 
 const FIRST_ACCOUNT_BASE_PROTOCOL_VERSION = 4;
+const MAX_SESSION_ATTEMPTS = 5;
 const DEFAULT_SESSION_SECONDS = 3_600;
 /** A node sends hex after 32 MiB of decoded values in one response. A character has up to 3 bytes. */
 const MIN_TRUNCATED_LENGTH = (32 * 2 ** 20) / 3;
@@ -291,9 +293,10 @@ export class Client {
     const sessionId = `${owner.account}/${key.publicKey}`;
     checkContract(this.#requestedSessions.get(sessionId));
     this.#requestedSessions.set(sessionId, contract);
-    try {
-      const request = { path: getAccountPath(owner.account) };
-      const { keys, slot } = await this.#transport.requestAnyNode<Json<Account>>(request, CURRENT);
+    const readAccount = () =>
+      this.#transport.requestAnyNode<Json<Account>>({ path: getAccountPath(owner.account) }, CURRENT);
+    const addKey = async (account: Json<Account>, attemptCount = 1): Promise<void> => {
+      const { keys, slot } = account;
       const scope = keys.find(({ public_key }) => public_key === key.publicKey)?.scope;
       if (typeof scope === "object" && scope.session.expiry_slot > slot)
         checkContract(scope.session.contract);
@@ -301,7 +304,19 @@ export class Client {
         contract,
         expiry_slot: slot + countSlots(await this.#planner.getCachedChain(), durationSeconds),
       };
-      await this.sendAction(owner, createAddKeyAction({ public_key: key.publicKey, scope: { session } }));
+      try {
+        await this.sendAction(owner, createAddKeyAction({ public_key: key.publicKey, scope: { session } }));
+      } catch (error) {
+        const isStale = error instanceof MeterchainError && error.code === "stale_account_change";
+        if (!isStale || attemptCount >= MAX_SESSION_ATTEMPTS) throw error;
+        // A concurrent renewal, or the end of another session, also makes the addition stale.
+        const current = await readAccount();
+        if (mayHaveRevokedKey(account, current, key.publicKey)) throw error;
+        await addKey(current, attemptCount + 1);
+      }
+    };
+    try {
+      await addKey(await readAccount());
     } catch (error) {
       if (!(error instanceof PendingTransactionError)) throw error;
       // Another tab is adding the same key with the same expiry.

@@ -8,7 +8,7 @@ import {
   createSetKeysAction,
   SecretKey,
 } from "@meterchain/client";
-import { beforeAll, expect, test } from "vitest";
+import { beforeAll, expect, test, vi } from "vitest";
 
 import { Devnet } from "./devnet.js";
 
@@ -76,5 +76,46 @@ test("a change that is signed after a revocation restores the key", async () => 
     await client.sendAction(owner, createRemoveKeyAction(key.public_key));
     await client.sendAction(signer, createSetKeysAction("player3", [...keys, key], 1));
     expect((await client.getAccount("player3")).keys).toEqual([...keys, key]);
+  }
+});
+
+test("a delayed addition of a session key does not undo a sign-out", async () => {
+  const client = new Client(devnet.urls);
+  const [owner, key] = [await client.getDevnetSigner("player1"), SecretKey.generate()];
+  const { slot } = await client.getAccount("player1");
+  const scope = { session: { contract: "arcade", expiry_slot: slot + 10_000 } };
+  const delayed = await client.signAction(owner, createAddKeyAction({ public_key: key.publicKey, scope }));
+  await client.createSession(owner, "arcade", { key });
+  await client.sendAction(owner, createRemoveKeyAction(key.publicKey));
+  await expect(client.submitTransaction(delayed)).rejects.toMatchObject({ code: "stale_account_change" });
+  await client.createSession(owner, "arcade", { key });
+});
+
+test("concurrent renewals of one session key both succeed", async () => {
+  const [owner, key] = [await new Client(devnet.urls).getDevnetSigner("player0"), SecretKey.generate()];
+  const renewals = [600, 1_200].map((durationSeconds) =>
+    new Client(devnet.urls).createSession(owner, "arcade", { key, durationSeconds }),
+  );
+  await expect(Promise.all(renewals)).resolves.toHaveLength(2);
+});
+
+test("a pending session survives the removal of another key, but not of its own", async () => {
+  const [client, otherClient] = [new Client(devnet.urls), new Client(devnet.urls)];
+  const owner = await client.getDevnetSigner("player1");
+  for (const isSameKey of [false, true]) {
+    const key = SecretKey.generate();
+    const removedKey = isSameKey ? key : SecretKey.generate();
+    vi.spyOn(client, "sendAction").mockImplementationOnce(async (signer, action) => {
+      const delayed = await client.signAction(signer, action, { maxCpuUs: 1_000 });
+      await otherClient.createSession(owner, "arcade", { key: removedKey });
+      await otherClient.sendAction(owner, createRemoveKeyAction(removedKey.publicKey));
+      return client.submitTransaction(delayed);
+    });
+    const [result] = await Promise.allSettled([client.createSession(owner, "arcade", { key })]);
+    expect(result).toMatchObject(
+      isSameKey ? { reason: { code: "stale_account_change" } } : { status: "fulfilled" },
+    );
+    const { keys } = await client.getAccount("player1");
+    expect(keys.some(({ public_key }) => public_key === key.publicKey)).toBe(!isSameKey);
   }
 });

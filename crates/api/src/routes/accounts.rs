@@ -91,6 +91,7 @@ fn describe_account(
         session_removal_count: revision.session_removal_count,
         deployment_count: revision.deployment_count,
         pause_count: revision.pause_count,
+        restriction_counts: revision.restriction_counts,
         revoked_keys: revision.revoked_keys,
         role: role.transpose()?,
         sponsorship: account.sponsorship,

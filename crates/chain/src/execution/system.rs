@@ -140,10 +140,11 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
     /// Whoever replaces an account's keys gains its rights, so `role` recovers only a plain player.
     fn check_recovery(&self, role: &Role, name: &Name) -> Result<(), Halt> {
         let account = self.load_account(name)?;
+        let rules = self.host.environment.rules;
         let is_player = *name != Name::OPERATOR
             && account.window.allowance_us <= role.max_allowance_us
             && account.role.is_none()
-            && account.sponsorship.is_none()
+            && (account.sponsorship.is_none() || rules.ends_sponsorship_on_recovery)
             && !account.can_deploy
             && read_contract(self.host.state, name)?.is_none();
         Ok(require_condition(is_player, ErrorCode::Unauthorized)?)
@@ -185,6 +186,7 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
             self.advance_revision(&action, base)?;
         }
         let environment = self.host.environment;
+        let is_recovery = action.is_recovery(self.sender);
         match action {
             SystemAction::CreateAccount {
                 name,
@@ -227,7 +229,11 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
                 keys,
                 threshold,
             } => self.update_account(account, |account| {
-                (account.keys, account.threshold) = (keys, threshold)
+                (account.keys, account.threshold) = (keys, threshold);
+                // A thief's offer would let other accounts go on spending the allowance.
+                if is_recovery && environment.rules.ends_sponsorship_on_recovery {
+                    account.sponsorship = None;
+                }
             }),
             SystemAction::AddKey { key } => self.update_account(self.sender, |account| {
                 // A session key is replaced when it is added again, and dropped once it has expired.

@@ -397,3 +397,108 @@ fn known_issue_pending_change_undoes_a_revocation_under_version_3() {
         "known issue: version 3 reinstates a revoked key"
     );
 }
+
+#[test]
+fn holder_cannot_make_a_reduction_of_its_role_stale() {
+    let (mut chain, account) = (TestChain::default(), parse_name("player0"));
+    let create_change = |update: fn(&mut Role)| {
+        let mut role = Role {
+            can_ban: true,
+            max_allowance_us: 10,
+            actions_per_day: 50,
+            ..Role::default()
+        };
+        update(&mut role);
+        SetRole {
+            account,
+            role: Some(role),
+        }
+    };
+    chain.run_system_action("operator", &create_change(|_| ()));
+    for (action, expected) in [
+        (create_change(|role| role.can_ban = false), None),
+        (create_change(|role| role.actions_per_day = 49), None),
+        (create_change(|role| role.max_allowance_us = 9), None),
+        (create_change(|role| role.actions_per_day = 51), STALE),
+        (create_change(|role| role.max_allowance_us = 11), STALE),
+        (create_change(|role| role.can_pause = true), STALE),
+        (create_change(|role| role.can_recover = true), STALE),
+        (create_change(|role| role.can_create_accounts = true), STALE),
+    ] {
+        for later in [
+            SetSponsorship { sponsorship: None },
+            create_key_change(derive_full_key("other")),
+        ] {
+            let pending = prepare_change(&chain, "operator", &action);
+            let error_code = run_overtaken(&chain, pending, "player0", &later);
+            assert_eq!(error_code, expected, "{action:?} after {later:?}");
+        }
+    }
+}
+
+#[test]
+fn pending_restriction_is_stale_only_after_its_own_repetition_was_undone() {
+    let (mut chain, account) = (TestChain::default(), parse_name("player0"));
+    let key = derive_full_key("second");
+    let public_key = key.public_key;
+    let offer = Sponsorship {
+        contract: parse_name("arcade"),
+        player_allowance_us: 1,
+    };
+    let changes = [
+        (
+            "operator",
+            [1 << 30, 1 << 40].map(|allowance_us| SetAllowance {
+                account,
+                allowance_us,
+            }),
+        ),
+        (
+            "operator",
+            [0, 1].map(|storage_quota_bytes| SetQuota {
+                account,
+                storage_quota_bytes,
+            }),
+        ),
+        (
+            "operator",
+            [false, true].map(|can_deploy| SetDeployPermission {
+                account,
+                can_deploy,
+            }),
+        ),
+        (
+            "operator",
+            [None, Some(Role::default())].map(|role| SetRole { account, role }),
+        ),
+        (
+            "operator",
+            [true, false].map(|is_banned| SetBanned { account, is_banned }),
+        ),
+        (
+            "player0",
+            [None, Some(offer)].map(|sponsorship| SetSponsorship { sponsorship }),
+        ),
+        ("player0", [RemoveKey { public_key }, AddKey { key }]),
+    ];
+    for (sender, [_, grant]) in &changes {
+        assert_eq!(chain.run_system_action(sender, grant).error_code, None);
+    }
+    for (sender, [restriction, _]) in &changes {
+        for (later_sender, later) in &changes {
+            let mut chain = chain.clone();
+            let pending = prepare_change(&chain, sender, restriction);
+            for action in later {
+                assert_eq!(
+                    chain.run_system_action(later_sender, action).error_code,
+                    None
+                );
+            }
+            assert_eq!(
+                chain.run_transaction(pending).error_code,
+                STALE.filter(|_| later[0] == *restriction),
+                "{restriction:?} after {later:?}"
+            );
+        }
+    }
+}

@@ -559,6 +559,7 @@ fn formats_of_version_4_are_stable() {
         session_removal_count: 2,
         deployment_count: 6,
         pause_count: 7,
+        restriction_counts: [8, 9, 10, 11, 12, 13],
         revoked_keys: vec![key.public_key],
     };
     let entry = [

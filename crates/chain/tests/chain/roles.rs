@@ -275,7 +275,12 @@ fn recovery_is_a_right_of_its_own_with_a_rate_limit() {
 
 #[test]
 fn recovery_reaches_only_plain_players() {
-    let mut chain = TestChain::default();
+    check_recovery_targets(Rules::V3, Some(Unauthorized));
+    check_recovery_targets(Rules::V4, None);
+}
+
+fn check_recovery_targets(rules: &'static Rules, sponsor_error_code: Option<ErrorCode>) {
+    let mut chain = TestChain::with_rules(rules);
     let unlimited = Role {
         max_allowance_us: u64::MAX,
         ..RECOVERY
@@ -304,7 +309,16 @@ fn recovery_reaches_only_plain_players() {
             None
         );
     }
-    for account in ["operator", "player1", "player2", "player3", "arcade"] {
+    for (sender, expected) in [
+        ("player1", Some(Unauthorized)),
+        ("player0", sponsor_error_code),
+    ] {
+        assert_eq!(
+            run_action(&mut chain, sender, &replace_keys("player2")),
+            expected
+        );
+    }
+    for account in ["operator", "player1", "player3", "arcade"] {
         assert_eq!(
             run_action(&mut chain, "player0", &replace_keys(account)),
             Some(Unauthorized),
@@ -333,4 +347,32 @@ fn version_2_has_no_recovery_right() {
         run_action(&mut chain, "operator", &action),
         Some(InvalidArguments)
     );
+}
+
+#[test]
+fn recovery_ends_a_sponsorship_from_version_4_on() {
+    let sponsorship = Some(Sponsorship {
+        contract: parse_name("arcade"),
+        player_allowance_us: 1,
+    });
+    for (rules, sender, expected) in [
+        (Rules::V3, "operator", sponsorship),
+        (Rules::V4, "player1", sponsorship),
+        (Rules::V4, "operator", None),
+        (Rules::V4, "player0", None),
+    ] {
+        let mut chain = TestChain::with_rules(rules);
+        let role = Role {
+            max_allowance_us: u64::MAX,
+            ..RECOVERY
+        };
+        set_role(&mut chain, "player0", Some(role));
+        for (sender, action) in [
+            ("player1", SetSponsorship { sponsorship }),
+            (sender, replace_keys("player1")),
+        ] {
+            assert_eq!(run_action(&mut chain, sender, &action), None);
+        }
+        assert_eq!(chain.get_account("player1").sponsorship, expected);
+    }
 }

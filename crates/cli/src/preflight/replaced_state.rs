@@ -57,9 +57,6 @@ pub async fn read_replaced_state(network: &Network, call: &Call) -> anyhow::Resu
         SystemAction::ScheduleEpoch { .. } | SystemAction::ChangeEpoch { .. } => {
             describe_epochs(&network.client.get_chain().await?)
         }
-        SystemAction::RemoveKey { .. } => {
-            describe_full_keys(&convert_account(network.get_account(call.sender).await?))
-        }
         SystemAction::Deploy { .. } => {
             let contract = network.client.find_contract(call.sender).await?;
             let latest = contract.and_then(|mut contract| contract.versions.pop());
@@ -94,6 +91,7 @@ pub async fn attach_account_base(network: &Network, mut call: Call) -> anyhow::R
             session_removal_count: account.session_removal_count,
             deployment_count: account.deployment_count,
             pause_count: account.pause_count,
+            restriction_counts: account.restriction_counts,
             revoked_keys: account.revoked_keys.clone(),
         });
         let account = account.map(convert_account).unwrap_or_default();
@@ -140,6 +138,7 @@ fn describe_account(action: &SystemAction, account: &Account) -> ReplacedState {
         SystemAction::SetRole { .. } => {
             create_state([("role", json!(account.role.as_ref().map(|grant| grant.role)))])
         }
+        SystemAction::RemoveKey { .. } => describe_full_keys(account),
         SystemAction::SetBanned { .. } => create_state([("is_banned", account.is_banned.into())]),
         SystemAction::SetSponsorship { .. } => {
             create_state([("sponsorship", json!(account.sponsorship))])

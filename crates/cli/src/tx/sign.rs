@@ -8,7 +8,7 @@ use anyhow::{Context, bail};
 use meterchain_abi::{Abi, ExactJson};
 use meterchain_client::{DEFAULT_LIFETIME_SLOTS, encode_transaction};
 use meterchain_types::{
-    AbiFingerprint, KeyScope, Name, SignedTransaction, SystemAction, SystemRequest, Transaction,
+    AbiFingerprint, Name, SignedTransaction, SystemAction, SystemRequest, Transaction,
     TransactionId, TransactionOptions, decimal,
 };
 use rayon::prelude::*;
@@ -105,8 +105,7 @@ impl SignOptions {
 /// the two requests for its account base.
 fn grants_authority(action: &SystemAction) -> bool {
     match action {
-        SystemAction::SetKeys { .. } => true,
-        SystemAction::AddKey { key } => key.scope == KeyScope::Full,
+        SystemAction::SetKeys { .. } | SystemAction::AddKey { .. } => true,
         SystemAction::SetRole { role, .. } => role.is_some(),
         SystemAction::SetDeployPermission { can_deploy, .. } => *can_deploy,
         _ => false,

@@ -161,3 +161,21 @@ fn prepared_grant_is_not_sent_after_a_revocation() {
     run("account set-allowance player0 1000").expect_success();
     run("tx submit grant.json").expect_failure("stale: revocation_count");
 }
+
+#[test]
+fn signed_addition_reinstates_no_removed_session_key() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let public_key = (devnet.run_command("key generate new.key").expect_success()).stdout;
+    let public_key = public_key.trim();
+    let scope = json!({ "session": { "contract": "arcade", "expiry_slot": 1_u64 << 40 } });
+    let args = json!({ "key": { "public_key": public_key, "scope": scope } });
+    let mut request = create_request("player0", "add_key", args);
+    request["contract"] = json!("system");
+    let lines = devnet.sign_requests(&[request.clone(), request]);
+    devnet.submit_signed("p0", &lines[..1], "?wait=final");
+    devnet.run_json(&format!(
+        "account remove-key player0 --devnet net --public-key {public_key}"
+    ));
+    let results = devnet.submit_signed("p0", &lines[1..], "?wait=final");
+    assert_eq!(results[0]["receipt"]["error_code"], "stale_account_change");
+}

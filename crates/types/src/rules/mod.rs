@@ -45,6 +45,8 @@ pub struct Rules {
     pub has_slot_in_resumed_seed: bool,
     /// Whether a change of an account can have a [`base`](crate::SystemRequest::base).
     pub has_account_bases: bool,
+    /// Whether a recovery ends the account's sponsorship, and a role can recover a sponsor.
+    pub ends_sponsorship_on_recovery: bool,
     /// Whether an overflowing division or conversion is `arithmetic_overflow`, and `cpu_exceeded`
     /// cannot replace that code.
     pub rejects_every_overflow: bool,
@@ -72,6 +74,7 @@ impl Rules {
         has_account_recovery: false,
         has_slot_in_resumed_seed: false,
         has_account_bases: false,
+        ends_sponsorship_on_recovery: false,
         rejects_every_overflow: false,
         owed_call_limits: None,
         charges_uncovered_compilation: true,
@@ -93,6 +96,7 @@ impl Rules {
         has_account_recovery: false,
         has_slot_in_resumed_seed: false,
         has_account_bases: false,
+        ends_sponsorship_on_recovery: false,
         rejects_every_overflow: false,
         owed_call_limits: None,
         charges_uncovered_compilation: true,
@@ -117,6 +121,7 @@ impl Rules {
     pub const V4: &'static Self = &Self {
         version: 4,
         has_account_bases: true,
+        ends_sponsorship_on_recovery: true,
         rejects_every_overflow: true,
         owed_call_limits: Some(OwedCallLimits {
             sender_bytes: 32 << 10,

@@ -182,7 +182,9 @@ class ChainModel:
         self.charge_payer(header, transaction, receipt)
         self.prizes.apply_entry(header, transaction, receipt)
         if transaction.contract == "system" and transaction.action in DELEGATED_ACTIONS:
-            unrecoverable = {*self.deployers, *self.deployments.deployments, *self.sponsors.offers}
+            unrecoverable = {*self.deployers, *self.deployments.deployments}
+            if header.protocol_version < 4:
+                unrecoverable.update(self.sponsors.offers)
             self.roles.check_delegated_action(header, transaction, receipt, unrecoverable)
         if transaction.contract == "system" and receipt.error_code is None:
             self.apply_system_action(header, transaction)
@@ -243,7 +245,10 @@ class ChainModel:
                 name = reader.read_name()
                 self.windows[name].allowance_us = reader.read_integer()
             case "set_keys":
-                self.keys.set_authority(header, reader.read_name(), read_authority(reader))
+                name = reader.read_name()
+                self.keys.set_authority(header, name, read_authority(reader))
+                if header.protocol_version >= 4 and name != transaction.sender:
+                    self.sponsors.offers.pop(name, None)
             case "set_deploy_permission":
                 name = reader.read_name()
                 self.deployers.discard(name)

@@ -11,7 +11,7 @@ from audit.record import PROBE_ACTION, Exchange, Json, Kind
 from audit.recorder.accounts import MAX_CPU_US, ProbeAccounts
 from audit.recorder.binary import Signer
 from audit.recorder.client import RecordingClient
-from audit.recorder.encoding import encode_set_keys
+from audit.recorder.encoding import encode_key, encode_set_keys
 from audit.recorder.mutable_accounts import MutableAccounts, build_probe_module
 
 STATUS_INTERVAL_SECONDS = 0.1
@@ -241,7 +241,7 @@ class Probes:
         sender, signer, action, args = random.choice(
             [
                 ("operator", None, "set_keys", encode_set_keys(name, keys)),
-                (name, signers[full_key], "add_key", {"key": session_key}),
+                (name, signers[full_key], "add_key", encode_key(session_key)),
                 (name, signers[full_key], "remove_key", {"public_key": other_key}),
             ]
         )
