@@ -315,3 +315,23 @@ test.each(["a page of release 0.3.0 removes it", "the removal of its backup fail
     }
   },
 );
+
+test.fails("known issue: a key returns after localStorage.clear()", async () => {
+  const { page } = await startGuest();
+  await reloadWithStorage(page, {});
+  await getButton(page, "Start session").waitFor();
+  expect(await page.evaluate(() => Object.keys(localStorage).join())).not.toContain("/guest/key");
+});
+
+test("no account is created until the backup of its key is written", async () => {
+  const proxy = await FaultProxy.start(await startService());
+  const page = await openPage(browser, `${proxy.url}/game`, PHONE_VIEWPORT);
+  await page.evaluate(`window.originalPut = IDBObjectStore.prototype.put;
+    void (IDBObjectStore.prototype.put = function () { this.transaction.abort(); })`);
+  await clickButton(page, "Create an account and play");
+  const result = page.getByRole("alert").or(getField(page, "Player"));
+  expect(await result.first().innerText()).toContain("cannot save the account's key");
+  await page.evaluate("void (IDBObjectStore.prototype.put = originalPut)");
+  await clickButton(page, "Create an account and play");
+  await getField(page, "Player").waitFor();
+});

@@ -112,3 +112,24 @@ test("subscriptions on both transports and the history select the same events by
   const { transactions } = await client.getAccountHistory("player2", { topic: "player3", event: "sold" });
   expect(transactions).toMatchObject([{ action: "buy_item" }]);
 });
+
+test("the feed continues after an empty page of the history", async () => {
+  const browser = await launchBrowser();
+  onTestFinished(() => browser.close());
+  const args = ["contract", "serve", join(REPOSITORY, "contracts/market/web"), "--devnet", "devnet"];
+  const url = await startProgram(devnet.directory, BINARY, args).waitForOutput(/(?<= at )http\S+/);
+  await callAction("player1", "token", "transfer", { to: "player2", amount: 7 });
+  const page = await openPage(browser, url);
+  await page.route(/v1\/history/, async (route) => {
+    const response = await fetch(new URL("/v1/history?topic=player2", devnet.getUrl()));
+    const history = (await response.json()) as object;
+    const hasCursor = new URL(route.request().url()).searchParams.has("cursor");
+    return route.fulfill({
+      json: hasCursor ? history : { ...history, transactions: [], next_cursor: "9-0" },
+    });
+  });
+  await page.getByLabel("Player").fill("player2");
+  await clickButton(page, "Follow");
+  expect(await page.getByText(/player2 has|The feed has stopped/).innerText()).toContain("player2 has");
+  expect(await page.getByRole("listitem").allInnerTexts()).toContain("Received 7 from player1");
+});

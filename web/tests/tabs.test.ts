@@ -144,3 +144,74 @@ test.each(["getAll", "put"])(
     expect(outcome).toBe("executed");
   },
 );
+
+/** Calls an action while IndexedDB aborts each write of a record with `field`. Returns what was sent and stored. */
+async function callWithAbortedWrites(field: string): Promise<unknown> {
+  const proxy = await FaultProxy.start(devnet.getUrl());
+  const page = await openPage(browser, `${proxy.url}/explorer`);
+  const script = `(async () => {
+    const { Client } = await import("/client.js");
+    const { put } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.put = function (record) {
+      const request = put.call(this, record);
+      // A duplicate key aborts the transaction asynchronously, as an exceeded quota does.
+      return "${field}" in record ? this.add(record) : request;
+    };
+    IDBTransaction.prototype.commit = () => {};
+    const client = new Client(location.origin, { retryTimeoutMs: 60000 });
+    const [arcade, player] = [await client.loadContract("arcade"), await client.getDevnetSigner("player1")];
+    const { code } = await arcade.callAction(player, "roll", {}).catch((error) => error);
+    return { code, storedCount: localStorage.length };
+  })()`;
+  const result = await page.evaluate<object>(script);
+  return { ...result, isSent: proxy.paths.some((path) => path.includes("/v1/transactions")) };
+}
+
+const STORAGE_FAILURE = { code: "storage_failed", storedCount: 0, isSent: false };
+
+test("a call is not sent while IndexedDB aborts every write", async () => {
+  expect(await callWithAbortedWrites("id")).toEqual(STORAGE_FAILURE);
+});
+
+test.fails("known issue: a call is sent if only the write of its backup fails", async () => {
+  expect(await callWithAbortedWrites("callId")).toEqual(STORAGE_FAILURE);
+});
+
+test("a call executes in a browser without IndexedDB", async () => {
+  const proxy = await FaultProxy.start(devnet.getUrl());
+  const page = await openPage(browser, `${proxy.url}/explorer`);
+  const script = `(async () => {
+    Object.defineProperty(window, "indexedDB", { value: undefined });
+    const { Client } = await import("/client.js");
+    const client = new Client(location.origin, { retryTimeoutMs: 60000 });
+    const [arcade, player] = [await client.loadContract("arcade"), await client.getDevnetSigner("player1")];
+    return (await arcade.callAction(player, "roll", {})).receipt.outcome;
+  })()`;
+  expect(await page.evaluate(script)).toBe("executed");
+});
+
+test.fails(
+  "known issue: a call that only a client of release 0.3.0 has collected is pending again",
+  async () => {
+    const proxy = await FaultProxy.start(devnet.getUrl());
+    const page = await openPage(browser, `${proxy.url}/explorer`);
+    await page.evaluate(`(async () => {
+    const { Client } = await import("/client.js");
+    const { promise, resolve } = Promise.withResolvers();
+    const client = new Client(location.origin, {
+      retryTimeoutMs: 60000,
+      fetch: (url, init) => fetch(url, init).then((response) =>
+        url.pathname === "/v1/transactions" ? new Promise(() => resolve()) : response),
+    });
+    const arcade = await client.loadContract("arcade");
+    await Promise.race([promise, arcade.callAction(await client.getDevnetSigner("player2"), "roll", {})]);
+    // The watcher of release 0.3.0 removes only this entry.
+    for (const key of Object.keys(localStorage))
+      if (key.startsWith("meterchain/pending/")) localStorage.removeItem(key);
+  })()`);
+    await page.reload();
+    const script = `import("/client.js").then(({ Client }) =>
+    new Promise((onPending) => new Client(location.origin).watchTransactions({ onPending })))`;
+    expect(await page.evaluate(script)).toHaveLength(0);
+  },
+);

@@ -49,7 +49,14 @@ async function followFeed() {
     document.querySelector("h2").textContent = `${player} has ${balance} tokens`;
   }
 
-  const { transactions, height } = await client.getTopicHistory(player, { limit: HISTORY_LENGTH });
+  let page = await client.getTopicHistory(player, { limit: HISTORY_LENGTH });
+  const { transactions, height } = page;
+  // A page can be short or empty before the history ends.
+  while (page.next_cursor !== null && transactions.length < HISTORY_LENGTH) {
+    const limit = HISTORY_LENGTH - transactions.length;
+    page = await client.getTopicHistory(player, { limit, cursor: page.next_cursor });
+    transactions.push(...page.transactions);
+  }
   transactions.reverse().forEach(showReceipt);
   await showBalance();
   // The subscription starts where the history ends, so no event is missed or repeated.

@@ -1,8 +1,10 @@
 /** The filters and totals of a history. */
 
-import type { ActionTotal } from "./models.js";
+import { ApiError } from "./errors.js";
+import type { ActionTotal, NodeStatus } from "./models.js";
+import type { NodeUrl } from "./node-url.js";
 import { formatTopic, type TopicValue } from "./topics.js";
-import { isUnsupported, type Transport, UNORDERED } from "./transport.js";
+import { type ApiResponse, isUnsupported, type ReadOptions, type Transport, UNORDERED } from "./transport.js";
 
 export interface HistoryFilter {
   /** Only blocks at or after this time. */
@@ -27,6 +29,7 @@ interface Page {
   height: number;
   first_height: number;
   next_cursor: string | null;
+  totals?: ActionTotal[];
 }
 
 export async function requestHistoryPage<T extends Page>(
@@ -35,9 +38,10 @@ export async function requestHistoryPage<T extends Page>(
   { limit, cursor, ...filter }: HistoryFilter & PageOptions,
 ): Promise<T> {
   const query = { limit, cursor, ...createFilterQuery(filter) };
-  const options = {
+  const options: ReadOptions<T> = {
     ...UNORDERED,
     getFirstHeight,
+    checkAnswer: (response, node) => checkTotalsRelease(transport, response, node),
     needsNewNode: (filter.event ?? filter.topic) !== undefined,
   };
   try {
@@ -49,6 +53,29 @@ export async function requestHistoryPage<T extends Page>(
     const page = await transport.requestAnyNode<T>({ path, query: { ...query, cursor: position } }, options);
     return { ...page, height: Number(height) };
   }
+}
+
+/** Nodes without this protocol version count a sponsored transaction as charged to its sender. */
+const MIN_TOTALS_PROTOCOL_VERSION = 3;
+
+/** Throws if `body` has the totals of a node before release 0.3.0. */
+async function checkTotalsRelease(
+  transport: Transport,
+  { body, slot }: ApiResponse<Page>,
+  node: NodeUrl,
+): Promise<void> {
+  if (body instanceof ApiError || !body.totals || slot !== undefined) return;
+  let isOldRelease = body.totals.some((total) => !("sponsored_us" in total));
+  // An empty page does not show its release, and such a node omits what a sponsor has paid.
+  if (body.totals.length === 0) {
+    const request = { path: "v1/status", waitMs: transport.retryTimeoutMs / 2 };
+    const status = (await transport.requestJson<NodeStatus>(node, request)).body;
+    if (status instanceof ApiError) throw status;
+    isOldRelease = status.max_protocol_version < MIN_TOTALS_PROTOCOL_VERSION;
+  }
+  if (!isOldRelease) return;
+  const message = `totals need release 0.3.0 or later, but ${node.href} runs an earlier one`;
+  throw new ApiError({ code: "history_unavailable", message, retryable: false, details: {} });
 }
 
 function createFilterQuery({ from, to, contract, action, event, topic }: HistoryFilter) {

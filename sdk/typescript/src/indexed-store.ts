@@ -9,13 +9,13 @@ export class IndexedStore<T extends { id: string }> {
   }
 
   /**
-   * Runs `update` in a transaction, and returns whether that has committed. The browser may deny IndexedDB.
-   * There is no timeout, after which an unread backup would count as empty.
+   * Runs `update` in a transaction, and returns whether that has committed, or undefined if it could not start,
+   * because the browser may deny IndexedDB. There is no timeout, after which an unread backup would count as empty.
    */
   async updateStore(
     update: (store: IDBObjectStore) => void,
     durability: IDBTransactionDurability = "relaxed",
-  ): Promise<boolean> {
+  ): Promise<boolean | undefined> {
     const commitUpdate = async () => {
       const database = await (this.#database ??= this.#openDatabase());
       const transaction = database.transaction(this.#name, "readwrite", { durability });
@@ -29,14 +29,14 @@ export class IndexedStore<T extends { id: string }> {
       return commitUpdate().catch(() => (this.#database = undefined));
     };
     const event = await commitUpdate().catch(repeatUpdate);
-    return event?.type === "complete";
+    return event && event.type === "complete";
   }
 
   /** Like {@link updateStore}, but the transaction ends without this page, which may be closed or show a dialog by then. */
   commitRequests(
     addRequests: (store: IDBObjectStore) => void,
     durability?: IDBTransactionDurability,
-  ): Promise<boolean> {
+  ): Promise<boolean | undefined> {
     return this.updateStore((store) => {
       addRequests(store);
       store.transaction.commit();
@@ -53,7 +53,7 @@ export class IndexedStore<T extends { id: string }> {
   async updateRecords(
     update: (records: T[], store: IDBObjectStore) => void,
     durability?: IDBTransactionDurability,
-  ): Promise<boolean> {
+  ): Promise<boolean | undefined> {
     return this.updateStore((store) => {
       const request = store.getAll() as IDBRequest<T[]>;
       request.onsuccess = () => update(request.result, store);

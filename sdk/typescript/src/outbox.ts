@@ -101,9 +101,9 @@ export class Outbox {
       const findDuplicate = () =>
         this.#listDuplicates(chainId, intentHash)[0] ?? this.#store.findFinishedDuplicate(chainId, callId);
       return await call(chainId, async (transaction, options) => {
-        hasSubmitted = true;
         const { clientId } = this.#store;
         const claimed = await this.#claims?.acquireClaim({ ...transaction, intentHash, clientId });
+        hasSubmitted = true;
         const duplicate = findDuplicate() ?? claimed;
         let error: Error | undefined;
         if (duplicate) error = new PendingTransactionError(this.#scheduleResend(duplicate));

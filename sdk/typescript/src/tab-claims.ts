@@ -3,6 +3,7 @@
  * reach other tabs, even under a Web Lock. IndexedDB has transactions, also on plain-HTTP origins.
  */
 
+import { MeterchainError } from "./errors.js";
 import { IndexedStore } from "./indexed-store.js";
 import type { SignedTransaction } from "./models.js";
 import { raceTimeout } from "./timers.js";
@@ -23,7 +24,8 @@ export class TabClaims {
 
   /**
    * Stores `claim`, or returns the transaction of another client's claim for the same intent. If the browser
-   * denies IndexedDB, the caller's check of `localStorage` is the only one.
+   * denies IndexedDB, the caller's check of `localStorage` is the only one. Throws if the write is aborted,
+   * because the transaction would have no backup either.
    */
   async acquireClaim(claim: Omit<Claim, "timeMs">): Promise<SignedTransaction | undefined> {
     let conflict: SignedTransaction | undefined;
@@ -35,7 +37,12 @@ export class TabClaims {
       }
       if (!conflict) store.put({ ...claim, timeMs: Date.now() });
     });
-    await raceTimeout(update, DATABASE_TIMEOUT_MS * (1 + Math.random()));
+    const isCommitted = await raceTimeout(update, DATABASE_TIMEOUT_MS * (1 + Math.random()));
+    if (isCommitted === false && !conflict)
+      throw new MeterchainError(
+        "storage_failed",
+        `transaction ${claim.id} was not sent, because IndexedDB aborted a write; the disk may be full`,
+      );
     return conflict;
   }
 

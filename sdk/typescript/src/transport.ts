@@ -83,6 +83,8 @@ export interface ReadOptions<T> {
   isImmutable?: (body: T) => boolean;
   /** Returns the first height that the answer covers, if a node with a longer history would add to it. */
   getFirstHeight?: (body: T) => number;
+  /** Throws if `node` is unfit to give this answer. A node-specific error selects another node. */
+  checkAnswer?: (response: ApiResponse<T>, node: NodeUrl) => Promise<void>;
   /** Set for a route or a parameter that some nodes may lack during an upgrade. */
   needsNewNode?: boolean;
   /** Overrides the client's `allowStaleReads`. */
@@ -230,6 +232,7 @@ export class Transport {
         const isStale = freshness?.isStale ?? false;
         isBeyondHead ||= !isStale && body instanceof ApiError && body.code === "not_found" && body.retryable;
         if (isNodeSpecific(body) || (needsNewNode && isUnsupported(body))) throw body;
+        if (options.checkAnswer) await options.checkAnswer(response, node);
         const isFinal = !(body instanceof ApiError) && isImmutable?.(body) === true;
         if (isFinal && !isStale) return { body };
         if (freshnessError && !isStale) lowerNode = node;

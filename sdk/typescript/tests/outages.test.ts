@@ -226,6 +226,34 @@ describe("with a node of an earlier release", () => {
     expect(await readTotals(new Date(20_000))).toMatchObject({ first_height: 40 });
   });
 
+  const oldTotal = { contract: "game", action: "play", executed_count: 1, charged_us: 70 };
+  const newTotal = { ...oldTotal, charged_us: 0, sponsored_us: 70, failed_call_count: 0 };
+
+  test.each([
+    ["a player's rows", [oldTotal], 2],
+    ["a player's rows behind a proxy that takes the status from another node", [oldTotal], 3],
+    ["a sponsor's empty page", [], 2],
+  ])("totals skip release 0.2.0, given %s", async (_, totals, max_protocol_version) => {
+    const oldNode = new ScriptedNode({ fields: { totals, max_protocol_version } });
+    const newNode = new ScriptedNode({ fields: { totals: [newTotal], max_protocol_version: 3 } });
+    const readTotals = (nodes: ScriptedNode[]) => getOutcome(createClient(nodes).getAccountTotals("alice"));
+    expect(await readTotals([oldNode, newNode])).toMatchObject({ totals: [newTotal] });
+    expect(await readTotals([oldNode])).toMatchObject({ code: "history_unavailable" });
+  });
+
+  test.fails(
+    "known issue: a sponsor's totals are empty behind a proxy with a node of release 0.2.0",
+    async () => {
+      const oldNode = new ScriptedNode({ fields: { totals: [], max_protocol_version: 2 } });
+      const newNode = new ScriptedNode({ fields: { totals: [newTotal], max_protocol_version: 3 } });
+      let requestCount = 0;
+      const fetch = (url: URL, init: RequestInit) =>
+        Promise.resolve((requestCount++ % 2 === 0 ? oldNode : newNode).createResponse(url, init));
+      const totals = createClient([oldNode], { fetch }).getAccountTotals("alice");
+      expect(await getOutcome(totals)).toMatchObject({ totals: [newTotal] });
+    },
+  );
+
   test("a history continues from a newer node's cursor", async () => {
     const overrideBody = (url: URL) =>
       url.searchParams.get("cursor") === "7-2" ? undefined : createError("malformed");

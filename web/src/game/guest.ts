@@ -71,8 +71,8 @@ function writeGuestFields(chain: ChainInfo, fields: GuestFields): void {
   if (fields.key) storeText(getStorageKey(chain, "public-key"), SecretKey.fromHex(fields.key).publicKey);
 }
 
-/** Replaces the fields in `localStorage` at once, and resolves once their backup is on disk. */
-async function commitGuestFields(chain: ChainInfo, fields: GuestFields): Promise<void> {
+/** Replaces the fields in `localStorage` at once, and resolves once their backup is on disk, or to false if that write is aborted. */
+async function commitGuestFields(chain: ChainInfo, fields: GuestFields): Promise<boolean | undefined> {
   const [id, previousKey] = [chain.chain_id, readGuestFields(chain).key];
   const previousPublicKey = localStorage.getItem(getStorageKey(chain, "public-key"));
   writeGuestFields(chain, fields);
@@ -85,6 +85,7 @@ async function commitGuestFields(chain: ChainInfo, fields: GuestFields): Promise
   }, "strict");
   if (isCommitted && !fields.key && !readGuestFields(chain).key)
     storeText(getStorageKey(chain, "public-key"), undefined);
+  return isCommitted;
 }
 
 function setGuestState(chain: ChainInfo, state: GuestState | undefined): void {
@@ -215,7 +216,8 @@ export async function detectSignUpService(): Promise<boolean> {
 export async function createGuest(chain: ChainInfo): Promise<void> {
   const secret = readGuestFields(chain).key;
   const key = secret ? SecretKey.fromHex(secret) : SecretKey.generate();
-  await commitGuestFields(chain, { key: key.toHex() });
+  if ((await commitGuestFields(chain, { key: key.toHex() })) === false)
+    throw new Error("This browser cannot save the account's key. Free some disk space and try again.");
   const response = await fetch(SIGN_UP_URL, {
     method: "POST",
     headers: { "content-type": "application/json" },

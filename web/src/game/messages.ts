@@ -40,6 +40,10 @@ const MESSAGES = new Map([
     "unknown_outcome",
     "The node cannot tell whether it went through. Check your coins and items before you try again.",
   ],
+  [
+    "storage_failed",
+    "This was not sent, because the browser cannot save it. Free some disk space and try again.",
+  ],
   ["pending_limit", "Your earlier actions are still waiting. Try again in a moment."],
   ["mempool_full", "The arcade is busy, and nothing was charged. Try again in a moment."],
 ]);
