@@ -133,24 +133,23 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 ## Open bugs
 
 - [accepted-calls-expire-in-overload](bug-accepted-calls-expire-in-overload.md): Under overload, the pool accepts calls that expire before a block has room for them.
-- [accepted-gap-keeps-alert](bug-accepted-gap-keeps-alert.md): The gap of a recovery counts as a failure of the archive forever.
-- [client-lifetime-drifts](bug-client-lifetime-drifts.md): While block time runs slow, the TypeScript client signs ever longer lifetimes.
 - [clocks-without-agreed-time](bug-clocks-without-agreed-time.md): More than `f` clocks that are behind from their start slow the chain, or stall its launch.
+- [cpu-limit-cancels-loss](bug-cpu-limit-cancels-loss.md): On producers with a CPU limit, a long losing path costs its view, so the player draws again.
 - [duplicate-key-unseen](bug-duplicate-key-unseen.md): A second node with a producer's key can vote while the first one's votes are in no certificate.
 - [earlier-protocol-versions](bug-earlier-protocol-versions.md): Chains on protocol versions 1 to 3 keep the faults of their rules.
 - [excess-sockets-evict-each-other](bug-excess-sockets-evict-each-other.md): Players beyond a follower's connection limit evict each other.
 - [flood-at-shared-address](bug-flood-at-shared-address.md): A flood over many connections limits the other players at its address.
 - [group-fills-owed-calls](bug-group-fills-owed-calls.md): A group's owed calls can stop the draws of a game's other players.
-- [handshake-limits-round-trip](bug-handshake-limits-round-trip.md): Above a round trip of 1.5 s, a node that misses a block does not catch up.
+- [index-changes-for-unseen-rows](bug-index-changes-for-unseen-rows.md): An index's function can change unnoticed for values that no row has yet.
+- [isolated-node-serves-abandoned-blocks](bug-isolated-node-serves-abandoned-blocks.md): A node that has not heard of a recovery serves abandoned blocks.
+- [large-receipt-cancels-loss](bug-large-receipt-cancels-loss.md): On a thin link, a large receipt costs its view, so the player draws again.
 - [large-transaction-costs-a-view](bug-large-transaction-costs-a-view.md): On thin links, each attempt to include a large transaction can delay everyone by a few seconds.
 - [large-unverified-responses](bug-large-unverified-responses.md): A faulty peer can make a node buffer two responses of 96 MiB.
 - [leader-only-caches](bug-leader-only-caches.md): Rows or code that only a leader has cached can cost it its view.
 - [long-keys-raise-charges](bug-long-keys-raise-charges.md): One player's long keys raise the charge for another's key.
 - [long-thin-links-keep-backlog](bug-long-thin-links-keep-backlog.md): On links that are both thin and long, the backlog after a halt costs further views.
 - [mistyped-player-key](bug-mistyped-player-key.md): About one in 16 mistyped players' keys is accepted.
-- [nginx-delays-reads-on-halted-chain](bug-nginx-delays-reads-on-halted-chain.md): On a halted chain, nginx delays every request at each frozen follower.
 - [producer-ends-drawn-run](bug-producer-ends-drawn-run.md): A dishonest producer can end any run as `time_exceeded` after its draw.
-- [pruned-live-copy-stops](bug-pruned-live-copy-stops.md): A copy of a running node that prunes can refuse to start.
 - [quorum-restart-pauses](bug-quorum-restart-pauses.md): A restart of more than `f` producers pauses the chain for seconds.
 - [random-reads-exceed-disk](bug-random-reads-exceed-disk.md): On a state that exceeds memory, calls with random keys can outrun the disk and expire.
 - [raw-blocks-are-public](bug-raw-blocks-are-public.md): Anyone who reaches the API can rebuild the state, although snapshots are only for the admin address.
@@ -158,7 +157,6 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [refusal-waits-for-expiry](bug-refusal-waits-for-expiry.md): A refusal that the client cannot find before sending takes until the expiry.
 - [released-vote-conflicts](bug-released-vote-conflicts.md): An emptied producer can sign a nullify vote that conflicts with its lost finalize vote.
 - [reports-without-votes-enlarge-blocks](bug-reports-without-votes-enlarge-blocks.md): Faulty producers that report fast replay and withhold some votes make those blocks too large for a slow quorum.
-- [slewed-blocks-look-old](bug-slewed-blocks-look-old.md): New blocks are reported as seconds old while block time is ahead of the clocks.
 - [slow-draw-delays-long-calls](bug-slow-draw-delays-long-calls.md): Between distant producers, a slow draw delays the long calls of other little-used actions.
 - [stall-accumulates-candidates](bug-stall-accumulates-candidates.md): The block log grows for as long as views advance without a final block.
 - [undetected-overflow](bug-undetected-overflow.md): Some arithmetic wraps, and an action outlasts the overflow of its call after a draw.
@@ -168,8 +166,11 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 
 ## Closed bugs
 
+- [abandoned-node-without-conflict](bug-abandoned-node-without-conflict.md): A node on an abandoned branch served its blocks if pruning hid the conflict.
 - [abandoned-simulations-deadlock-api](bug-abandoned-simulations-deadlock-api.md): Abandoned simulations deadlocked a node's API until a restart.
+- [abandoned-snapshot-replaces-blocks](bug-abandoned-snapshot-replaces-blocks.md): Live nodes replaced their final blocks with a snapshot of an abandoned branch.
 - [abi-estimate-limits-throughput](bug-abi-estimate-limits-throughput.md): The estimate of ABI parsing limited a game with many actions to about 40 calls a second.
+- [accepted-gap-keeps-alert](bug-accepted-gap-keeps-alert.md): The gap of a recovery counted as a failure of the archive forever.
 - [account-list-balance-title](bug-account-list-balance-title.md): The column `Balance (coins)` was ignored.
 - [account-list-rows-above-header](bug-account-list-rows-above-header.md): Accounts above the header of a list were dropped.
 - [account-list-shifted-cells](bug-account-list-shifted-cells.md): An unquoted `1,500` gave an account a balance of 1.
@@ -186,6 +187,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [bench-reconnects-without-backoff](bug-bench-reconnects-without-backoff.md): `bench` reconnected without backoff.
 - [browser-crash-loses-guest-key](bug-browser-crash-loses-guest-key.md): A crash of the browser could lose a new guest's only key.
 - [browser-crash-pays-twice](bug-browser-crash-pays-twice.md): After a crash of the browser, a repeated call paid twice.
+- [browser-crash-restores-ended-session](bug-browser-crash-restores-ended-session.md): A crash of the browser undid "End session".
 - [browser-crash-restores-removed-key](bug-browser-crash-restores-removed-key.md): A crash of the browser could bring back a guest's removed key.
 - [call-dropped-after-unban](bug-call-dropped-after-unban.md): A call that a ban had removed stayed pending after the ban, and expired.
 - [callee-uses-reservation](bug-callee-uses-reservation.md): Under protocol versions 1 and 2, a callee could use up the reservation of a draw.
@@ -193,6 +195,8 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [censoring-parent-is-kept](bug-censoring-parent-is-kept.md): A follower kept a relay parent that dropped its transactions.
 - [changed-archive-index](bug-changed-archive-index.md): Someone who could write to the archive could hide transactions from lookups.
 - [changed-pack-is-served](bug-changed-pack-is-served.md): An archived pack with recomputed checksums was served with another root and draw.
+- [cleared-site-data-drops-write](bug-cleared-site-data-drops-write.md): After the site's data was cleared, an open tab dropped its next write to IndexedDB.
+- [client-lifetime-drifts](bug-client-lifetime-drifts.md): While block time runs slow, the TypeScript client signed ever longer lifetimes.
 - [clock-bounds-never-converge](bug-clock-bounds-never-converge.md): Producers that started apart lost most slots while block time was ahead.
 - [clock-step-keeps-nodes-stale](bug-clock-step-keeps-nodes-stale.md): After the producers' clocks stepped back, healthy nodes stayed stale for 30 s or without end.
 - [clock-steps-stall-chain](bug-clock-steps-stall-chain.md): More than `f` clocks that stepped stalled the chain, and a repaired step forward halted it.
@@ -219,7 +223,10 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [cubic-finalization](bug-cubic-finalization.md): Finalizing a long run of notarized blocks took cubic time.
 - [damaged-abandoned-pack](bug-damaged-abandoned-pack.md): A damaged pack of an abandoned branch stopped the recovery and all archiving.
 - [damaged-local-pack-stops-archiving](bug-damaged-local-pack-stops-archiving.md): One damaged local pack stopped all archiving and pruning.
+- [damaged-log-stops-packing](bug-damaged-log-stops-packing.md): One flipped bit in the block log ended all packing and archiving.
 - [damaged-pack-blocks-repairs](bug-damaged-pack-blocks-repairs.md): A local pack that could not be repaired stopped the repair of all later ones.
+- [damaged-pack-prevents-start](bug-damaged-pack-prevents-start.md): A missing or recently damaged pack kept a node from starting.
+- [damaged-pack-stops-pruning](bug-damaged-pack-stops-pruning.md): A node exited over a damaged pack that it was about to prune.
 - [damaged-pack-without-archive](bug-damaged-pack-without-archive.md): Without an archive, a damaged pack gave errors for good.
 - [deep-keys-cancel-loss](bug-deep-keys-cancel-loss.md): A player who deepened its own keys turned every loss into `time_exceeded`.
 - [delayed-node-is-fresh](bug-delayed-node-is-fresh.md): A follower whose links delayed all blocks by 8 to 12 s reported itself as fresh.
@@ -234,6 +241,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [disk-outage-suspends-game](bug-disk-outage-suspends-game.md): After an outage of all disks, a game stayed stopped for 39 s more.
 - [division-overflow-charged](bug-division-overflow-charged.md): A division that overflowed was charged.
 - [dropped-call-stays-pending](bug-dropped-call-stays-pending.md): A call that the node would never offer again stayed `pending`.
+- [duplicate-causes-retryable-error](bug-duplicate-causes-retryable-error.md): A second tab got an error that invited it to repeat the first tab's call.
 - [duplicate-key-joins-mesh](bug-duplicate-key-joins-mesh.md): A second node with a producer's key took the connections of restarted peers.
 - [empty-journal-section-drops-votes](bug-empty-journal-section-drops-votes.md): A crash at the start of a journal section let the next commit prune votes that were never copied.
 - [empty-producer-never-joins](bug-empty-producer-never-joins.md): After a recovery from a snapshot, an empty producer never caught up.
@@ -249,6 +257,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [extension-stalls-chain](bug-extension-stalls-chain.md): One player could stop finality for 12 s with rows that only the leader had cached.
 - [failed-import-restarts-at-once](bug-failed-import-restarts-at-once.md): A writer whose import kept failing restarted every 23 s.
 - [failed-lookup-withholds-results](bug-failed-lookup-withholds-results.md): One failed lookup withheld the results of a connection's other transactions.
+- [failed-sync-breaks-restore](bug-failed-sync-breaks-restore.md): A failed sync during a restore from the archive left a directory that never opened.
 - [failover-test-faults-unused-node](bug-failover-test-faults-unused-node.md): The TypeScript failover test sometimes drained a node that its client did not use.
 - [feed-blocks-its-socket](bug-feed-blocks-its-socket.md): A socket sent nothing while one of its feeds waited for a block.
 - [feed-skips-recovered-blocks](bug-feed-skips-recovered-blocks.md): A feed that was resumed after a recovery silently skipped the new branch's blocks.
@@ -269,13 +278,16 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [game-sign-up-mixes-keys](bug-game-sign-up-mixes-keys.md): A key that was loaded during a slow sign-up was stored under the new account's name.
 - [grant-reaches-new-key](bug-grant-reaches-new-key.md): A prepared grant reached a key that was added meanwhile.
 - [guest-key-backup-not-restored](bug-guest-key-backup-not-restored.md): After a crash, the game did not show a guest's backed-up key, and then deleted it.
+- [handshake-limits-round-trip](bug-handshake-limits-round-trip.md): Above a round trip of 1.5 s, a node that missed a block did not catch up.
 - [header-stream-fails-on-status](bug-header-stream-fails-on-status.md): The Rust client's stream of headers failed after 5 idle seconds.
 - [healthy-links-delay-large-calls](bug-healthy-links-delay-large-calls.md): A stopped producer delayed calls of 34 KB by up to 32 s on healthy links.
 - [heavy-calls-wait-for-holder](bug-heavy-calls-wait-for-holder.md): Under overload, small but expensive calls ran only when the producer that held them led.
+- [heavy-rejection-drains-throttle](bug-heavy-rejection-drains-throttle.md): One player's heavy rejection got another throttled player's valid calls refused for minutes.
 - [height-header-below-answer](bug-height-header-below-answer.md): `Meterchain-Height` was below the height that the answer came from.
 - [history-omits-events-before-topic](bug-history-omits-events-before-topic.md): Histories and feeds silently omitted the events from before a topic was declared.
 - [history-page-has-hex-values](bug-history-page-has-hex-values.md): A history page gave valid values as hex, and exports wrote them.
 - [history-pages-report-later-heights](bug-history-pages-report-later-heights.md): A feed that started after a later history page's `height` skipped events.
+- [http-feeds-block-requests](bug-http-feeds-block-requests.md): Six feeds over HTTP/1.1 blocked a browser's reads and calls.
 - [hung-archive-directory](bug-hung-archive-directory.md): Requests for archived blocks got no answer while the archive's directory hung.
 - [ignored-sigchld](bug-ignored-sigchld.md): A node that inherited an ignored SIGCHLD compiled nothing.
 - [import-fails-without-last-certificate](bug-import-fails-without-last-certificate.md): A restore failed on an intact archive whose last block had no certificate of its own.
@@ -304,21 +316,26 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [late-resume-marks-live-archive](bug-late-resume-marks-live-archive.md): A late `chain resume` marked the running chain's archive as abandoned for good.
 - [leader-declines-before-requesting-parent](bug-leader-declines-before-requesting-parent.md): A leader whose parent block was withheld declined its turn before it had asked for that block.
 - [list-becomes-map](bug-list-becomes-map.md): `contract deploy` accepted a change from a list with repeated keys to a map.
+- [live-branch-needs-clock](bug-live-branch-needs-clock.md): An archive writer repaired nothing after a recovery while block time differed from its clock.
 - [long-call-waits-for-rotation](bug-long-call-waits-for-rotation.md): A call that was too long for the interpreter waited one rotation if its contract was not compiled.
 - [long-cursor-fails-in-upgrade](bug-long-cursor-fails-in-upgrade.md): During the upgrade from 0.3.0, paged histories and totals failed behind a proxy.
 - [long-run-blocks-catch-up](bug-long-run-blocks-catch-up.md): One certificate could finalize more blocks than fit in a catch-up response.
 - [loosened-audit](bug-loosened-audit.md): The audit did not hold followers to their receipts, and accepted `pending` for an expired key.
 - [lost-pack-fails-other-times](bug-lost-pack-fails-other-times.md): One missing pack failed exports and totals of other times.
 - [lost-pack-hides-older-packs](bug-lost-pack-hides-older-packs.md): One lost or damaged archived pack hid all older ones.
+- [lost-range-includes-stored-blocks](bug-lost-range-includes-stored-blocks.md): The error for a lost block named stored blocks as lost.
 - [missed-slot-reconnects-clients](bug-missed-slot-reconnects-clients.md): One missed slot made the TypeScript clients that waited for a block reconnect.
+- [missed-slot-reconnects-producers-clients](bug-missed-slot-reconnects-producers-clients.md): One missed slot still made a producer's clients reconnect.
 - [missing-chain-id-is-rewritten](bug-missing-chain-id-is-rewritten.md): A data directory without its chain id was adopted by any genesis.
 - [module-charge-within-reservation](bug-module-charge-within-reservation.md): A run ended as `resources_exceeded` within its reservation.
 - [new-follower-skips-snapshot](bug-new-follower-skips-snapshot.md): An empty follower could replay the whole chain although producers offered a snapshot.
 - [nginx-archive-ejects-followers](bug-nginx-archive-ejects-followers.md): An unavailable archive made nginx leave out healthy followers.
+- [nginx-delays-reads-on-halted-chain](bug-nginx-delays-reads-on-halted-chain.md): On a halted chain, nginx delayed every request at each frozen follower.
 - [nginx-frozen-follower](bug-nginx-frozen-follower.md): Behind nginx, HTTP requests waited at a frozen follower.
 - [nginx-restarted-follower](bug-nginx-restarted-follower.md): On a halted chain, nginx failed a third of the requests once a follower had restarted.
 - [nginx-submits-to-stale-follower](bug-nginx-submits-to-stale-follower.md): With one follower dead and one cut off, nginx gave a submission to the cut-off one.
 - [non-voters-count-as-fast](bug-non-voters-count-as-fast.md): Producers that never voted counted towards the quorum for which blocks were sized.
+- [obsolete-lost-record](bug-obsolete-lost-record.md): The record of a filled gap made later damage look permanent.
 - [old-commands-fail-on-roles](bug-old-commands-fail-on-roles.md): The commands of 0.2.0 fail on an account with a role once the nodes are upgraded.
 - [one-rejection-throttles-sender](bug-one-rejection-throttles-sender.md): One rejection that waited for room in a block throttled its sender.
 - [origin-with-default-port](bug-origin-with-default-port.md): An entry of `api.cors_origins` with its default port matched no browser.
@@ -332,6 +349,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [pack-exceeds-s3-upload-limit](bug-pack-exceeds-s3-upload-limit.md): A pack above 5 GiB could not be uploaded to S3.
 - [pages-read-admin-address](bug-pages-read-admin-address.md): `api.cors_origins` let pages read metrics and snapshots on the admin address.
 - [panic-classification](bug-panic-classification.md): The SDK took a player's text for an overflow, and missed those of `core`.
+- [panic-hook-unchecked-release](bug-panic-hook-unchecked-release.md): Another Rust release could silently change which panics count as overflows.
 - [parquet-export-memory](bug-parquet-export-memory.md): A Parquet export of a 12 MB table needed 4.3 GiB.
 - [partial-packs-ignored](bug-partial-packs-ignored.md): Imports and recoveries ignored `partial-blocks/`.
 - [passwords-in-output](bug-passwords-in-output.md): `state diff`, usage errors and configuration errors printed passwords and a secret key.
@@ -343,6 +361,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [producer-without-mesh-is-ready](bug-producer-without-mesh-is-ready.md): A producer without consensus connections stayed ready, and every call that it accepted expired.
 - [proven-account-omits-ban](bug-proven-account-omits-ban.md): `getProvenAccount` showed a banned account like any other.
 - [pruned-follower-behind-proxy](bug-pruned-follower-behind-proxy.md): Behind a proxy, one restored follower made the client discard purchases and end feeds.
+- [pruned-live-copy-stops](bug-pruned-live-copy-stops.md): A copy of a running node that prunes refused to start.
 - [pruned-seed-is-no-objection](bug-pruned-seed-is-no-objection.md): An import from the archive took a pruned seed for no objection.
 - [quorum-margin-counts-non-voters](bug-quorum-margin-counts-non-voters.md): `quorum_margin` counted producers that could not vote.
 - [read-only-node-prunes-unarchived](bug-read-only-node-prunes-unarchived.md): A node with a read-only archive pruned blocks that the archive lacked.
@@ -351,7 +370,9 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [refused-deployment-is-validated-for-free](bug-refused-deployment-is-validated-for-free.md): Admission validated the module of each refused deployment for free.
 - [regular-players-wait-behind-burst](bug-regular-players-wait-behind-burst.md): At a follower, regular players waited behind the whole burst of other accounts.
 - [relay-repeats-large-transaction](bug-relay-repeats-large-transaction.md): Two relays sent every copy of a large transaction, which cost views on links that could carry it.
+- [removed-guest-key-returns](bug-removed-guest-key-returns.md): A removed guest key came back from its backup.
 - [renamed-topic-blocks-searches](bug-renamed-topic-blocks-searches.md): Renaming a topic field made every earlier range unsearchable.
+- [repeated-deployment-unchecked](bug-repeated-deployment-unchecked.md): A repeated `tx submit` of a deployment neither waited nor checked.
 - [repeated-post-pays-twice](bug-repeated-post-pays-twice.md): One call paid twice when the browser repeated its POST.
 - [resend-withholds-batch](bug-resend-withholds-batch.md): One resent transaction made a late follower refuse a whole batch.
 - [resends-reach-one-dead-leader](bug-resends-reach-one-dead-leader.md): A delayed producer sent every resend to the same dead leader.
@@ -370,6 +391,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [revoked-copy-hides-valid-copy](bug-revoked-copy-hides-valid-copy.md): A pending copy with a revoked key hid a validly signed copy of the same transaction.
 - [row-reader-dead-after-recovery](bug-row-reader-dead-after-recovery.md): After a recovery, a client that had read only rows failed with `node_behind`.
 - [row-without-key-parts](bug-row-without-key-parts.md): `getRow` failed for a table whose key is `()`.
+- [rust-client-time-drifts](bug-rust-client-time-drifts.md): The Rust client's time drifted while block time ran slow.
 - [rust-socket-send-deadlock](bug-rust-socket-send-deadlock.md): The Rust client's socket deadlocked on a send.
 - [s3-needs-clock-and-restart](bug-s3-needs-clock-and-restart.md): A wrong clock or a replaced S3 key made the archive unavailable.
 - [s3-requests-not-retried](bug-s3-requests-not-retried.md): Occasional S3 errors kept every large snapshot out of the archive.
@@ -382,7 +404,10 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [second-tab-after-replacement](bug-second-tab-after-replacement.md): A second tab paid again after the first tab had replaced its transaction.
 - [second-tab-during-planning](bug-second-tab-during-planning.md): A second tab paid again if its call was still being planned while the first executed.
 - [second-tab-resends-refused](bug-second-tab-resends-refused.md): A second tab that followed the guide sent a transaction that the first had reported as refused.
+- [secret-as-path-is-printed](bug-secret-as-path-is-printed.md): A secret key in place of its file's path was printed.
 - [seed-dropped](bug-seed-dropped.md): A seed that once led to the node itself was never dialled again.
+- [sent-deployment-unchecked](bug-sent-deployment-unchecked.md): `tx send` made none of a deployment's checks.
+- [session-renewal-fails-in-second-tab](bug-session-renewal-fails-in-second-tab.md): `createSession` failed in one of two tabs that renewed a stored key together.
 - [shallow-vacancy-stays-unknown](bug-shallow-vacancy-stays-unknown.md): A deep follower could take minutes to learn of a shallower vacancy.
 - [sign-out-fails-grant](bug-sign-out-fails-grant.md): A player's sign-out made a prepared grant fail on the chain.
 - [sign-up-burst](bug-sign-up-burst.md): One address took every sign-up with concurrent requests.
@@ -400,6 +425,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [silent-seeds-confirm-archive](bug-silent-seeds-confirm-archive.md): An empty node imported an abandoned branch when no seed answered or one S3 request failed.
 - [simulated-limit-omits-signatures](bug-simulated-limit-omits-signatures.md): A transaction with surplus signatures was refused as `invalid_max_cpu`.
 - [simultaneous-tabs-pay-twice](bug-simultaneous-tabs-pay-twice.md): Two tabs that made an identical call within 10 ms both paid.
+- [slewed-blocks-look-old](bug-slewed-blocks-look-old.md): New blocks were reported as seconds old while block time was ahead of the clocks.
 - [slow-call-starves-long-calls](bug-slow-call-starves-long-calls.md): Between distant producers, one slow call made other contracts' long calls expire.
 - [slow-disk-cancels-loss](bug-slow-disk-cancels-loss.md): A slow disk ended only the losing path as `time_exceeded`.
 - [slow-follower-stays-stale](bug-slow-follower-stays-stale.md): A follower that kept up at a lag of one to three blocks stayed unready after one pause.
@@ -411,6 +437,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [snapshot-failures-raise-no-alert](bug-snapshot-failures-raise-no-alert.md): No alert fired when every snapshot failed to reach the archive.
 - [snapshot-import-not-repeatable](bug-snapshot-import-not-repeatable.md): `snapshot import` could not be run again after a late interruption.
 - [socket-origin-ignores-scheme](bug-socket-origin-ignores-scheme.md): A page without TLS counted as the same origin as a socket with TLS.
+- [socket-refuses-executed](bug-socket-refuses-executed.md): An overloaded socket answered `refused` for an executed transaction.
 - [socket-splices-branches](bug-socket-splices-branches.md): After a recovery, a socket joined the new branch's blocks to abandoned ones.
 - [sponsor-throttles-players](bug-sponsor-throttles-players.md): A sponsor or a contract's upgrade could get players throttled for ten minutes.
 - [staged-snapshot-pins-state](bug-staged-snapshot-pins-state.md): A snapshot that was staged but never installed kept every later state file.
@@ -426,6 +453,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [thief-blocks-recovery](bug-thief-blocks-recovery.md): A thief made every recovery fail by changing the account's keys.
 - [thin-link-backlog-persists](bug-thin-link-backlog-persists.md): On thin links, a pause of 2 s left a backlog for as long as the load lasted.
 - [topic-feed-on-old-nodes](bug-topic-feed-on-old-nodes.md): On nodes of release 0.3.0, a topic feed skipped the events after a recovery.
+- [totals-from-old-node-behind-proxy](bug-totals-from-old-node-behind-proxy.md): Behind a proxy, `account history` still printed the totals of a 0.2.0 node.
 - [truncated-journal-counts-as-intact](bug-truncated-journal-counts-as-intact.md): A journal that was truncated, deleted or damaged in a page counted as intact.
 - [typescript-absent-topics](bug-typescript-absent-topics.md): `getEvents` with a topic returned nothing for a 0.2.0 node's receipt.
 - [typescript-client-accepts-abandoned-blocks](bug-typescript-client-accepts-abandoned-blocks.md): The TypeScript client returned abandoned blocks and histories from a stale node.
@@ -441,6 +469,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [undeclared-index-refused](bug-undeclared-index-refused.md): An index that lost only its `#[table]` blocked every upgrade.
 - [undone-clock-step-halts-chain](bug-undone-clock-step-halts-chain.md): Undoing a forward step of all clocks halted the chain for the length of the step.
 - [unmetered-abi-check](bug-unmetered-abi-check.md): The ABI comparison cost an honest leader its view.
+- [unread-backup-counts-as-empty](bug-unread-backup-counts-as-empty.md): After a crash, a slow disk made the browser's backups count as empty.
 - [unreadable-evidence-is-ignored](bug-unreadable-evidence-is-ignored.md): A node that could not read its evidence directory continued after a conflict.
 - [unstored-copy-is-pending](bug-unstored-copy-is-pending.md): A valid copy that the pool did not store was answered `pending`.
 - [upgrade-breaks-owed-calls](bug-upgrade-breaks-owed-calls.md): An accepted upgrade made owed calls fail for good.
@@ -458,7 +487,9 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [weakened-scheduler-tests](bug-weakened-scheduler-tests.md): Two scheduler tests and two simulations had been weakened after they failed.
 - [window-first-day](bug-window-first-day.md): An idle account can use nearly two allowances in 24 hours, which is the required behaviour.
 - [writer-remedy-keeps-blocks](bug-writer-remedy-keeps-blocks.md): The documented remedy for a writer whose next blocks are lost left it waiting.
+- [writer-restart-discards-sigterm](bug-writer-restart-discards-sigterm.md): A writer's restart discarded a SIGTERM.
 - [writer-restart-ignores-archive](bug-writer-restart-ignores-archive.md): A restart did not help a writer whose next block every peer had pruned.
+- [writer-restart-needs-old-binary](bug-writer-restart-needs-old-binary.md): A writer could not restart itself once its binary was replaced.
 - [writer-restarts-at-archive-gap](bug-writer-restarts-at-archive-gap.md): An emptied writer restarted forever if its archive had a gap and no later snapshot.
 - [writer-skips-import-ahead-of-clock](bug-writer-skips-import-ahead-of-clock.md): A writer skipped its import while block time was ahead of its clock.
 - [writer-snapshot-deletes-blocks](bug-writer-snapshot-deletes-blocks.md): An archive writer deleted unarchived blocks when it installed a peer's snapshot.

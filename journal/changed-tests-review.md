@@ -63,3 +63,29 @@ Two testers who wrote none of these fixes compared every test that they changed.
 | Two tests of the Rust client | No cases for nodes of 0.1.0 | The client's fallbacks for them are deleted |
 
 The test of [the first day's allowance](bug-window-first-day.md) became an ordinary one with no change of code.
+
+## The fixes of handshakes, gaps and tabs
+
+A model that wrote none of these fixes compared every test that changed from `a66917a` to `bd1f3c4`, and the change of `guest.test.ts` in `ebfbcbf`.
+It ran only the first test below, and read the others.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `delay_of_350_ms_makes_leaders_discard_drafts` | **Seed changed:** 30 of seeds 1 to 60 must discard 2 drafts, instead of seed 1. Same fault and duration | The test was wrong, and no regression shows. The count only proves that the path ran, and seed 1's logs before and after `c1a5bee` differ from 1.585 s, before the fault. Now 42 seeds reach 2, with 134 drafts in all. Stricter: all 60 runs must pass the checker. The test that forces the path is unchanged |
+| `frozen_follower_without_players_does_not_get_every_request` | **Limit changed:** six requests get 60 s each for 5 s. One later request whose check began at the frozen follower must take under 1 s | **Weaker** for the six. The new check retries for 180 s, so it bounds only the fastest request. `nginx_holds_no_request_at_a_frozen_follower` keeps 5 s, with mocks |
+| `nginx_skips_a_frozen_follower_while_all_are_stale`, a former known issue | **Limit changed:** one request in 180 s must skip the follower, instead of one of the first four. It adds clients that abort | **Weaker.** Four depended on the machine's speed through `fail_timeout=2s`, but a rare skip now passes |
+| `nginx_reuses_its_connections_for_checks_and_requests` | At most 12 connections instead of 59, with timeouts of 600 s for 500 ms | Stricter |
+| `chain_resume_keeps_blocks_whose_certificates_are_only_in_the_journal` | Keeps every block, kills the node later, and expects the journal's last certified block | As strict. The expected height comes from the node's own reader, but must be at least 6 |
+| `pruned_copy_whose_state_is_ahead_of_its_blocks_starts`, a former known issue | Same copy. It must catch up with the producer's blocks, and refuse to start without a seed | Stricter |
+| `node_catches_up_and_attaches_over_a_round_trip_of_seconds`, a former known issue | Height 40 for 10 in the same time, a parent, and a case of 4 s | Stricter |
+| `the_gap_of_a_recovery_is_no_lasting_failure`, a former known issue | The writer first declares the loss. Eight cases check reads and searches too | Stricter for a declared gap, but **narrower**: the original scenario still fails, as `a_gap_that_no_recovery_has_caused_stays_a_failure` now requires. A gap from an earlier recovery needs [the operator's record](bug-accepted-gap-keeps-alert.md) |
+| "A repeated call keeps its lifetime while block time runs slow", a former known issue | Same body | As strict |
+| `known_issue_late_finalization_sets_the_bound_back` | Deleted. `new_blocks_are_not_old_while_block_time_returns_to_the_clocks` checks the reported ages | Another assertion, rightly: the bound still goes back, [as it must](bug-clock-bounds-never-converge.md). The new test's arrivals are modelled, not a chain's |
+| Four tests of `upgrade_checks`, and `upgrade_that_breaks_an_index_or_past_events_is_refused` | Pause the contract before an index's function changes | The old expectation was the bug. Every refusal is still tested on a running contract |
+| The tests that use `build_changed_index` | The function differs for one price instead of halving all | As strict: halving is now refused before the activation. The prepared deployment is also submitted again |
+| The Rust client's mock node | Sends the slot and age headers | As strict |
+| "A guest whose key a crash has lost from localStorage gets the same account" | Clicks "Continue as", not "Create an account and play" | Stricter: the account must return without a second sign-up |
+| The two new known issues of `slow_draws` | Up to ten calls, each with 6 s of real time. Any lost view counts | **Doubtful:** a busy machine or the fault alone can lose a view, so a fix may not show. At 0.05 cores, short calls lose one too |
+| The new `nginx_spreads_requests_over_followers_that_pass_only_the_slow_check` | Retries for 180 s until one request avoids the first follower | It detects the bug, but not an uneven spread |
+
+After this review, the three nginx tests got the reviewer's repairs: the limit of 5 s, one skip in four requests with a `fail_timeout` of 600 s, and an answer from each follower.

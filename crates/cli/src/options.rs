@@ -212,7 +212,12 @@ impl Network {
 #[derive(Clone, clap::Args)]
 pub struct KeyOptions {
     /// A secret key that signs; repeat it for an M-of-N account [default: the sender's devnet key]
-    #[arg(long = "key-file", value_name = "FILE", env = "METERCHAIN_KEY_FILE")]
+    #[arg(
+        long = "key-file",
+        value_name = "FILE",
+        env = "METERCHAIN_KEY_FILE",
+        hide_env_values = true
+    )]
     pub key_files: Vec<PathBuf>,
 }
 

@@ -2,7 +2,7 @@
 
 use serde::de::DeserializeOwned;
 
-use crate::{ApiError, ClientError, NodeClient};
+use crate::{ATTEMPTS_PER_URL, ApiError, ChainInfo, ClientError, NodeClient};
 
 /// Nodes without this protocol version omit sponsored transactions and know no topics.
 const MIN_PROTOCOL_VERSION: u32 = 3;
@@ -36,12 +36,19 @@ impl NodeClient {
     }
 
     async fn check_history_support(&self) -> Result<(), ClientError> {
-        let status = self.get_status().await?;
-        if status.max_protocol_version < MIN_PROTOCOL_VERSION {
-            return Err(self.create_response_error(format!(
-                "a complete history needs release 0.3.0 or later, but the node runs {}",
-                status.version
-            )));
+        // While older nodes can follow the chain, a proxy can select one for any page.
+        let chain: ChainInfo = self.get_json("/v1/chain").await?;
+        let status_count = match chain.protocol_version < MIN_PROTOCOL_VERSION {
+            true => ATTEMPTS_PER_URL,
+            false => 1,
+        };
+        for _ in 0..status_count {
+            let version = self.get_status().await?.max_protocol_version;
+            if version < MIN_PROTOCOL_VERSION {
+                return Err(self.create_response_error(format!(
+                    "a complete history needs release 0.3.0 or later, but a node at this URL supports only protocol version {version}"
+                )));
+            }
         }
         Ok(())
     }

@@ -38,7 +38,12 @@ pub fn read_key_file(path: &Path) -> anyhow::Result<[u8; 32]> {
 /// Like [`read_key_file`], for a file with one or more seeds, each on its own line.
 pub(crate) fn read_key_list(path: &Path) -> anyhow::Result<Vec<[u8; 32]>> {
     let file_name = path.display();
-    let text = read_text_file(path).with_context(|| format!("cannot read key file {file_name}"))?;
+    let text = read_text_file(path).with_context(|| {
+        match <[u8; 32]>::from_hex(path.to_string_lossy().trim()) {
+            Ok(_) => "expected the path of a key file, got 64 hex digits".to_owned(),
+            Err(_) => format!("cannot read key file {file_name}"),
+        }
+    })?;
     let mode = path.metadata()?.permissions().mode() & 0o777;
     ensure!(
         mode & 0o077 == 0,

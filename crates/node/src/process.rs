@@ -31,7 +31,7 @@ use crate::node::Node;
 use crate::peer_probe::start_peer_probes;
 use crate::preflight::check_config;
 use crate::resources::{NodeListener, NodeResources};
-use crate::signals::{catch_hangups, handle_signals};
+use crate::signals::{catch_hangups, handle_signals, is_terminating};
 
 const MAX_DEFAULT_WORKER_THREADS: usize = 16;
 const FAULT_CONTROLS_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -87,12 +87,17 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
     let data_directory = config.data_directory.clone();
     install_panic_hook(&data_directory);
     catch_hangups()?;
+    // Once an upgrade has replaced the binary, this would name a deleted file.
+    let program = std::env::current_exe();
     let result = run_runtime(config);
     // Only a node that is starting can import from its archive.
     if let Err(error) = &result
         && let Some(LocalFault::Archive(_)) = error.downcast_ref()
-        && let Ok(program) = std::env::current_exe()
+        && let Ok(program) = program
     {
+        if is_terminating() {
+            return Ok(());
+        }
         warn!("restarting: {error:#}");
         let error = Command::new(program)
             .args(std::env::args_os().skip(1))
@@ -231,9 +236,10 @@ async fn serve_node(
     info!(name = config.name, api_address = %config.api_address, height = node.final_state().header.height, "started");
 
     tokio::select! {
+        biased;
+        result = handle_signals(&api) => result.context("cannot handle signals"),
         result = node.run(context, Arc::new(api.clone())) => result,
         result = api.clone().serve(api_listener) => result.context("the HTTP API failed"),
-        result = handle_signals(&api) => result.context("cannot handle signals"),
     }
 }
 

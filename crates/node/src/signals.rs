@@ -1,10 +1,18 @@
 //! The signals that stop a node or reload its certificate.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use meterchain_api::Api;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::info;
+
+static IS_TERMINATING: AtomicBool = AtomicBool::new(false);
+
+/// Returns whether [`handle_signals`] has received SIGTERM.
+pub fn is_terminating() -> bool {
+    IS_TERMINATING.load(Ordering::Relaxed)
+}
 
 /// Keeps SIGHUP from ending the process while it starts. Tokio never removes a signal handler.
 pub fn catch_hangups() -> io::Result<()> {
@@ -24,6 +32,7 @@ pub async fn handle_signals(api: &Api) -> io::Result<()> {
     let mut hangup = signal(SignalKind::hangup())?;
     let drain = async {
         terminate.recv().await;
+        IS_TERMINATING.store(true, Ordering::Relaxed);
         info!("moving the players to other nodes before stopping");
         api.drain_connections().await;
     };

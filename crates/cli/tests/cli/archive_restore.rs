@@ -1,14 +1,18 @@
 //! Restores from an archive, and of its writer.
 
+use std::io::Write;
+use std::net::TcpStream;
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 
 use meterchain_storage::archive::ArchiveConfig;
 use meterchain_storage::frame_file::{FrameFormat, FrameReader, FrameWriter};
 use meterchain_types::{FinalBlock, decode, encode};
+use rustix::process::Signal;
 
 use crate::intercepted_requests::{Reply, run_intercepted};
-use crate::support::{TestDevnet, Workspace, get_json, wait_until};
+use crate::support::{Process, TestDevnet, Workspace, get_json, wait_until};
 
 const PRODUCER: &str = "--config net/nodes/p0/config.toml";
 const WRITER: &str = "--config net/nodes/f0/config.toml";
@@ -125,6 +129,61 @@ fn import_after_an_outage(devnet: TestDevnet, height: u64) {
     devnet.wait_for_height("f0", ARCHIVED_HEIGHT + 1);
     let log = devnet.read_file("net/nodes/f0/node.log");
     assert!(log.contains("caught up with the archive"), "{log}");
+}
+
+/// Runs a copy of the binary as a writer that needs the archive, which is moved to `unmounted`.
+fn start_waiting_writer() -> (TestDevnet, Process) {
+    let devnet = create_devnet();
+    restore_producer_from_snapshot(&devnet, ARCHIVED_HEIGHT);
+    std::fs::rename(devnet.get_path("archive"), devnet.get_path("unmounted")).unwrap();
+    let program = devnet.get_path("meterchain");
+    std::fs::copy(env!("CARGO_BIN_EXE_meterchain"), &program).unwrap();
+    let writer = Workspace::spawn_process(
+        Command::new(program)
+            .args(["node", "--config"])
+            .arg(devnet.get_path("net/nodes/f0/config.toml")),
+        "",
+    );
+    wait_until("the writer waits for its archive", || {
+        (writer.read_stderr()).contains("taking no snapshot from a peer")
+    });
+    (devnet, writer)
+}
+
+#[test]
+fn a_writer_restarts_after_its_binary_was_replaced() {
+    let (devnet, writer) = start_waiting_writer();
+    let program = devnet.get_path("meterchain");
+    std::fs::remove_file(&program).unwrap();
+    std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_meterchain"), program).unwrap();
+    std::fs::rename(devnet.get_path("unmounted"), devnet.get_path("archive")).unwrap();
+    wait_until("the writer imports the archive", || {
+        let log = writer.read_stderr();
+        assert!(!log.contains("cannot restart"), "{log}");
+        log.contains("caught up with the archive")
+    });
+}
+
+#[test]
+fn a_writer_does_not_restart_after_sigterm() {
+    let (devnet, writer) = start_waiting_writer();
+    // An unfinished request makes the drain last until its timeout.
+    let mut connection = TcpStream::connect(devnet.load_config("f0").api_address).unwrap();
+    let request = "POST /v1/transactions HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9\r\n\r\n";
+    connection.write_all(request.as_bytes()).unwrap();
+    assert_eq!(devnet.get_height("f0"), 0);
+    // The writer's next search for a snapshot becomes due during the pause.
+    writer.send_signal(Signal::STOP);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    std::fs::rename(devnet.get_path("unmounted"), devnet.get_path("archive")).unwrap();
+    writer.send_signal(Signal::TERM);
+    writer.send_signal(Signal::CONT);
+    wait_until("the writer exits", || {
+        let log = writer.read_stderr();
+        assert!(!log.contains("restarting"), "{log}");
+        writer.has_exited()
+    });
+    writer.wait_for_exit().expect_success();
 }
 
 #[test]

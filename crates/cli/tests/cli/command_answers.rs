@@ -88,6 +88,38 @@ fn totals_do_not_come_from_a_node_that_omits_sponsored_transactions() {
 }
 
 #[test]
+fn totals_do_not_come_from_a_proxy_with_a_node_that_omits_sponsored_transactions() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1 --protocol-version 2");
+    let mut status_count = 0;
+    run_intercepted(&devnet, "account history player0 --totals", |path| {
+        status_count += u32::from(path == "/v1/status");
+        if path != "/v1/status" || status_count % 8 != 0 {
+            return Reply::Forward(devnet.get_url("p0"));
+        }
+        let mut status = devnet.get_json("p0", path);
+        status["max_protocol_version"] = 2.into();
+        Reply::Json(status)
+    })
+    .expect_failure("a complete history needs release 0.3.0");
+    devnet.run_json("account history player0 --totals --devnet net");
+}
+
+#[test]
+fn secret_key_in_place_of_its_file_is_not_printed() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let secret = "5e".repeat(32);
+    let call = "contract call arcade roll --sender player0 --devnet net";
+    let failure = devnet.run_command(&format!("{call} --key-file {secret}"));
+    let help = (devnet.create_command("contract call --help"))
+        .env("METERCHAIN_KEY_FILE", &secret)
+        .output();
+    let help = String::from_utf8(help.unwrap().stdout).unwrap();
+    assert!(help.contains("METERCHAIN_KEY_FILE"), "{help}");
+    let outputs = [format!("{:?}", failure.expect_failure("key file")), help];
+    assert_eq!(outputs.map(|output| output.contains(&secret)), [false; 2]);
+}
+
+#[test]
 fn no_output_has_a_password_or_a_secret_key() {
     let devnet = TestDevnet::start("--producers 1 --accounts 1");
     let url = devnet.get_url("p0").replace("//", "//ops:hunter2@");

@@ -316,7 +316,7 @@ fn frozen_follower_without_players_does_not_get_every_request() {
         RUNTIME.block_on(async { request.send().await })
     };
     // In turn, two of six would go to f0, and wait there for 340 s.
-    assert!((0..6).all(|_| request_status(60).is_ok()));
+    assert!((0..6).all(|_| request_status(5).is_ok()));
     let frozen_entry = format!("{},", urls[0].replace("http://", ""));
     wait_until("a request whose check began at f0 takes under 1 s", || {
         request_status(1).is_ok_and(|response| {
@@ -420,6 +420,7 @@ fn nginx_holds_no_request_at_a_frozen_follower() {
 
 #[test]
 fn nginx_skips_a_frozen_follower_while_all_are_stale() {
+    let changes = ["fail_timeout=2s", "fail_timeout=10s"].map(|text| (text, "fail_timeout=600s"));
     // A timeout of 400 ms ends the client's request before any check of the frozen follower.
     for timeout_ms in [60_000, 400] {
         let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -428,9 +429,9 @@ fn nginx_skips_a_frozen_follower_while_all_are_stale() {
         let frozen_url = format!("http://{}", frozen.local_addr().unwrap());
         let urls = [frozen_url, start_stale_node(), start_stale_node()];
         let workspace = Workspace::new();
-        let proxy = Proxy::start(ProxyKind::Nginx, &workspace, &urls);
+        let proxy = Proxy::start_with_changes(ProxyKind::Nginx, &workspace, &urls, &changes);
         let mut connections = Vec::new();
-        wait_until("a request skips the frozen follower", || {
+        let mut is_skipped = || {
             let request = proxy.client.get(format!("{}/v1/chain", proxy.url));
             let request = request.timeout(Duration::from_millis(timeout_ms));
             let response = RUNTIME.block_on(async { request.send().await });
@@ -440,7 +441,11 @@ fn nginx_skips_a_frozen_follower_while_all_are_stale() {
                 assert_eq!(response.status(), STALE_STATUS);
                 connections.len() == previous_count
             })
-        });
+        };
+        match timeout_ms {
+            400 => wait_until("a request skips the frozen follower", is_skipped),
+            _ => assert!((0..4).any(|_| is_skipped())),
+        }
     }
 }
 
@@ -479,8 +484,10 @@ fn nginx_spreads_requests_over_followers_that_pass_only_the_slow_check() {
     });
     let workspace = Workspace::new();
     let proxy = Proxy::start(ProxyKind::Nginx, &workspace, &urls);
-    wait_until("a request reaches another follower than the first", || {
-        matches!(proxy.read_account().0, 201 | 202)
+    let mut statuses = Vec::new();
+    wait_until("each follower has answered a request", || {
+        statuses.push(proxy.read_account().0);
+        (200..=202).all(|status| statuses.contains(&status))
     });
 }
 

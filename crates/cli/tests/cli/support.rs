@@ -106,6 +106,10 @@ impl Process {
         std::fs::read_to_string(&self.stderr).unwrap()
     }
 
+    pub fn has_exited(&self) -> bool {
+        get_process_state(&self.child.id().into()).is_none()
+    }
+
     pub fn wait_for_exit(mut self) -> Completion {
         let exit_code = self.child.wait().unwrap().code();
         Completion {
@@ -163,14 +167,17 @@ impl Workspace {
     }
 
     fn spawn_with_input(&self, arguments: &str, input: &str) -> Process {
+        Self::spawn_process(&mut self.create_command(arguments), input)
+    }
+
+    pub fn spawn_process(command: &mut Command, input: &str) -> Process {
         let mut stdin = tempfile::tempfile().unwrap();
         stdin
             .write_all(input.as_bytes())
             .and_then(|()| stdin.rewind())
             .unwrap();
         let (stdout, stderr) = (NamedTempFile::new().unwrap(), NamedTempFile::new().unwrap());
-        let child = self
-            .create_command(arguments)
+        let child = command
             .stdin(stdin)
             .stdout(stdout.reopen().unwrap())
             .stderr(stderr.reopen().unwrap())
