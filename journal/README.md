@@ -133,6 +133,8 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 ## Open bugs
 
 - [accepted-calls-expire-in-overload](bug-accepted-calls-expire-in-overload.md): Under overload, the pool accepts calls that expire before a block has room for them.
+- [call-sent-without-backup](bug-call-sent-without-backup.md): A call is sent without a backup if IndexedDB does not open, or fails after the claim.
+- [cleared-guest-key-returns](bug-cleared-guest-key-returns.md): A guest's key returns after `localStorage.clear()`.
 - [clocks-without-agreed-time](bug-clocks-without-agreed-time.md): More than `f` clocks that are behind from their start slow the chain, or stall its launch.
 - [cpu-limit-cancels-loss](bug-cpu-limit-cancels-loss.md): On producers with a CPU limit, a long losing path costs its view, so the player draws again.
 - [duplicate-key-unseen](bug-duplicate-key-unseen.md): A second node with a producer's key can vote while the first one's votes are in no certificate.
@@ -149,6 +151,8 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [long-keys-raise-charges](bug-long-keys-raise-charges.md): One player's long keys raise the charge for another's key.
 - [long-thin-links-keep-backlog](bug-long-thin-links-keep-backlog.md): On links that are both thin and long, the backlog after a halt costs further views.
 - [mistyped-player-key](bug-mistyped-player-key.md): About one in 16 mistyped players' keys is accepted.
+- [old-node-omits-sponsored](bug-old-node-omits-sponsored.md): Beside a 0.2.0 node, the TypeScript client can miss what a sponsor has paid.
+- [old-tab-leaves-backup](bug-old-tab-leaves-backup.md): A call that only a tab of release 0.3.0 collected is reported again.
 - [producer-ends-drawn-run](bug-producer-ends-drawn-run.md): A dishonest producer can end any run as `time_exceeded` after its draw.
 - [quorum-restart-pauses](bug-quorum-restart-pauses.md): A restart of more than `f` producers pauses the chain for seconds.
 - [random-reads-exceed-disk](bug-random-reads-exceed-disk.md): On a state that exceeds memory, calls with random keys can outrun the disk and expire.
@@ -170,6 +174,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [abandoned-simulations-deadlock-api](bug-abandoned-simulations-deadlock-api.md): Abandoned simulations deadlocked a node's API until a restart.
 - [abandoned-snapshot-replaces-blocks](bug-abandoned-snapshot-replaces-blocks.md): Live nodes replaced their final blocks with a snapshot of an abandoned branch.
 - [abi-estimate-limits-throughput](bug-abi-estimate-limits-throughput.md): The estimate of ABI parsing limited a game with many actions to about 40 calls a second.
+- [aborted-write-counts-as-saved](bug-aborted-write-counts-as-saved.md): While IndexedDB aborted its writes, calls and new guest keys had no backup.
 - [accepted-gap-keeps-alert](bug-accepted-gap-keeps-alert.md): The gap of a recovery counted as a failure of the archive forever.
 - [account-list-balance-title](bug-account-list-balance-title.md): The column `Balance (coins)` was ignored.
 - [account-list-rows-above-header](bug-account-list-rows-above-header.md): Accounts above the header of a list were dropped.
@@ -287,6 +292,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [history-omits-events-before-topic](bug-history-omits-events-before-topic.md): Histories and feeds silently omitted the events from before a topic was declared.
 - [history-page-has-hex-values](bug-history-page-has-hex-values.md): A history page gave valid values as hex, and exports wrote them.
 - [history-pages-report-later-heights](bug-history-pages-report-later-heights.md): A feed that started after a later history page's `height` skipped events.
+- [holder-blocks-role-reduction](bug-holder-blocks-role-reduction.md): A role's holder could make each reduction of the role stale.
 - [http-feeds-block-requests](bug-http-feeds-block-requests.md): Six feeds over HTTP/1.1 blocked a browser's reads and calls.
 - [hung-archive-directory](bug-hung-archive-directory.md): Requests for archived blocks got no answer while the archive's directory hung.
 - [ignored-sigchld](bug-ignored-sigchld.md): A node that inherited an ignored SIGCHLD compiled nothing.
@@ -324,6 +330,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [lost-pack-fails-other-times](bug-lost-pack-fails-other-times.md): One missing pack failed exports and totals of other times.
 - [lost-pack-hides-older-packs](bug-lost-pack-hides-older-packs.md): One lost or damaged archived pack hid all older ones.
 - [lost-range-includes-stored-blocks](bug-lost-range-includes-stored-blocks.md): The error for a lost block named stored blocks as lost.
+- [market-feed-reads-one-page](bug-market-feed-reads-one-page.md): The marketplace's feed omitted events after a short page.
 - [missed-slot-reconnects-clients](bug-missed-slot-reconnects-clients.md): One missed slot made the TypeScript clients that waited for a block reconnect.
 - [missed-slot-reconnects-producers-clients](bug-missed-slot-reconnects-producers-clients.md): One missed slot still made a producer's clients reconnect.
 - [missing-chain-id-is-rewritten](bug-missing-chain-id-is-rewritten.md): A data directory without its chain id was adopted by any genesis.
@@ -356,6 +363,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [past-range-waits-on-halted-chain](bug-past-range-waits-on-halted-chain.md): A subscription to a past range waited silently for as long as the chain was halted.
 - [pending-contract-change](bug-pending-contract-change.md): A pending resumption or deployment undid a later change.
 - [pending-key-change](bug-pending-key-change.md): A pending change of keys undid a later revocation.
+- [pending-restriction-or-session-key](bug-pending-restriction-or-session-key.md): A pending session key or restriction undid a later change.
 - [prepared-deployment-unchecked](bug-prepared-deployment-unchecked.md): A prepared deployment was not checked after its activation.
 - [probe-accepts-wrong-host](bug-probe-accepts-wrong-host.md): `epoch schedule` took any host that accepted connections on the right port for the producer.
 - [producer-without-mesh-is-ready](bug-producer-without-mesh-is-ready.md): A producer without consensus connections stayed ready, and every call that it accepted expired.
@@ -440,6 +448,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [socket-refuses-executed](bug-socket-refuses-executed.md): An overloaded socket answered `refused` for an executed transaction.
 - [socket-splices-branches](bug-socket-splices-branches.md): After a recovery, a socket joined the new branch's blocks to abandoned ones.
 - [sponsor-throttles-players](bug-sponsor-throttles-players.md): A sponsor or a contract's upgrade could get players throttled for ten minutes.
+- [sponsorship-outlasts-recovery](bug-sponsorship-outlasts-recovery.md): A thief's sponsorship outlasted the account's recovery.
 - [staged-snapshot-pins-state](bug-staged-snapshot-pins-state.md): A snapshot that was staged but never installed kept every later state file.
 - [stale-allowance-estimate](bug-stale-allowance-estimate.md): A repeated call took 61 s once other actions had spent half of the allowance.
 - [stale-node-reports-pending-limit](bug-stale-node-reports-pending-limit.md): A stale node with a full mempool refused calls as `pending_limit`.
@@ -462,6 +471,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [typescript-hex-of-large-response](bug-typescript-hex-of-large-response.md): The TypeScript client threw for valid events that a large response had in hex.
 - [typescript-partial-totals](bug-typescript-partial-totals.md): `getAccountTotals` returned partial sums from a 0.2.0 node.
 - [typescript-reconnection-burst](bug-typescript-reconnection-burst.md): TypeScript clients that a node dismissed all reconnected at once.
+- [typescript-totals-from-old-node](bug-typescript-totals-from-old-node.md): `getAccountTotals` returned the totals of a 0.2.0 node under their new meaning.
 - [unbounded-dry-run](bug-unbounded-dry-run.md): One call stopped replaying nodes for minutes.
 - [unchecked-calls-block-sponsor](bug-unchecked-calls-block-sponsor.md): One player's calls to a stale node got all players of its sponsor refused.
 - [uncompiled-draw](bug-uncompiled-draw.md): In the interpreter, only a long losing path ended as `time_exceeded`.
