@@ -19,6 +19,8 @@ pub struct TestChain {
     pub payload_bytes: usize,
     /// The protocol version that each new epoch boundary announces.
     pub next_protocol_version: u32,
+    /// The difference between the slot and the height of each new block.
+    pub slot_offset: u64,
     /// Every epoch has this many blocks, and keys of its own.
     epoch_length: u64,
     epoch: Arc<EpochConfig>,
@@ -33,6 +35,7 @@ impl TestChain {
             genesis_epoch: epoch.clone(),
             payload_bytes: 16,
             next_protocol_version: PROTOCOL_VERSION,
+            slot_offset: 0,
             epoch_length,
             epoch,
             keys,
@@ -92,7 +95,7 @@ impl TestChain {
             view: height,
             parent_view: height.saturating_sub(1),
             height,
-            slot: height,
+            slot: height + self.slot_offset,
             parent_id: self
                 .blocks
                 .last()

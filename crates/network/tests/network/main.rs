@@ -1,5 +1,6 @@
 //! Tests of the network layer on the deterministic runtime. All times are simulated.
 
+mod abandoned_branch;
 mod access;
 mod catch_up;
 mod chain;
