@@ -502,3 +502,39 @@ fn pending_restriction_is_stale_only_after_its_own_repetition_was_undone() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a pending pause undoes a resumption")]
+fn known_issue_pending_pause_is_stale_after_a_resumption() {
+    let (mut chain, contract) = (TestChain::default(), parse_name("probe"));
+    let actions = [true, false].map(|is_paused| SetPaused {
+        contract,
+        is_paused,
+    });
+    let pending = prepare_change(&chain, "operator", &actions[0]);
+    for action in &actions {
+        assert_eq!(chain.run_system_action("operator", action).error_code, None);
+    }
+    assert_eq!(
+        chain.run_transaction(pending).error_code,
+        STALE,
+        "known issue: a pending pause undoes a resumption"
+    );
+}
+
+/// The pending ban has no base, as `tx sign` encodes it.
+#[test]
+#[should_panic(expected = "known issue: a ban without a base undoes an unban")]
+fn known_issue_pending_ban_without_a_base_is_stale_after_an_unban() {
+    let (mut chain, account) = (TestChain::default(), parse_name("player0"));
+    let actions = [true, false].map(|is_banned| SetBanned { account, is_banned });
+    let pending = chain.create_system_transaction("operator", &actions[0]);
+    for action in &actions {
+        assert_eq!(chain.run_system_action("operator", action).error_code, None);
+    }
+    chain.run_transaction(pending);
+    assert!(
+        !chain.get_account("player0").is_banned,
+        "known issue: a ban without a base undoes an unban"
+    );
+}

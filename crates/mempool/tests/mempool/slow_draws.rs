@@ -105,3 +105,25 @@ fn repeated_hangs_of_single_reads_suspend_no_action() {
     });
     assert_eq!(entry_counts.sum::<usize>(), 4);
 }
+
+/// Each run is long enough to extend its view, and takes twice what a block repays of a sender's debt.
+#[test]
+#[should_panic(expected = "known issue: long draws extend views without a limit")]
+fn known_issue_repeated_long_draws_postpone_their_sender() {
+    let mut node = TestNode::new(MempoolConfig::default(), 6_000);
+    let cost = RunCost {
+        elapsed_ns: 62_000_000,
+        has_drawn: true,
+        ..RunCost::default()
+    };
+    let is_postponed = (0..40).any(|_| {
+        submit_pending(&node, &node.sign_unlimited([0], "small_draw"));
+        let block = node.produce_block();
+        (node.mempool.get_cost_ledger()).record_runs(&block.entries, &[cost]);
+        block.entries.is_empty()
+    });
+    assert!(
+        is_postponed,
+        "known issue: long draws extend views without a limit"
+    );
+}

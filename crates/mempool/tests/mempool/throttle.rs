@@ -1,7 +1,9 @@
 //! Rejections that their senders did not cause.
 
 use meterchain_mempool::{MempoolConfig, MempoolStatus, Origin};
-use meterchain_types::{AbiFingerprint, Name, SignedTransaction, Sponsorship, SystemAction};
+use meterchain_types::{
+    AbiFingerprint, Name, Parameters, SignedTransaction, Sponsorship, SystemAction,
+};
 
 use crate::fixture::*;
 
@@ -79,4 +81,54 @@ fn relayed_call_gets_a_receipt_after_a_pause_an_upgrade_or_the_end_of_an_offer()
     );
     assert_eq!(node.produce_block().entries.len(), 3);
     assert_eq!(node.mempool.get_status(), MempoolStatus::default());
+}
+
+/// `play` succeeds without arguments. It overflows at once with one byte, and after a long loop with two.
+const OVERFLOW_CONTRACT: &str = r#"(module
+    (import "meterchain" "read_args" (func $read_args (param i32 i32) (result i32)))
+    (import "meterchain" "abort_overflow" (func $abort_overflow))
+    (memory (export "memory") 1)
+    (func (export "play") (local $length i32) (local $count i32)
+        (local.set $length (call $read_args (i32.const 0) (i32.const 0)))
+        (local.set $count (i32.const 4000000))
+        (if (i32.eq (local.get $length) (i32.const 2))
+            (then (loop (br_if 0 (local.tee $count (i32.sub (local.get $count) (i32.const 1)))))))
+        (if (local.get $length) (then (call $abort_overflow)))))"#;
+
+/// Returns whether a valid call of a throttled sender, with a lifetime of 10 slots, executes after 60
+/// other throttled senders have each submitted one call with `group_args_length` bytes of arguments.
+fn is_executed_after_backlog(group_args_length: usize) -> bool {
+    let mut node = TestNode::with_genesis(MempoolConfig::default(), |genesis| {
+        genesis.parameters = Parameters::for_capacity(6_000);
+        genesis.contracts.last_mut().unwrap().code = wat::parse_str(OVERFLOW_CONTRACT).unwrap();
+    });
+    let sign_call = |node: &TestNode, player, args_length| {
+        node.sign_modified(player, |body| {
+            body.args = vec![0; args_length];
+            body.max_cpu_us = node.final_state.epoch.parameters.max_transaction_cpu_us;
+        })
+    };
+    for player in 0..=60 {
+        let calls = [(); 4].map(|()| sign_call(&node, player, 1));
+        node.finalize_block(node.build_block(&node.final_state, 1, &calls));
+    }
+    let backlog = (0..60).map(|player| sign_call(&node, player, group_args_length));
+    submit_pending(&node, &Vec::from_iter(backlog));
+    let calls = [node.sign_modified(60, |body| body.expiry_slot -= 110)];
+    submit_pending(&node, &calls);
+    assert!(node.select_all().is_empty(), "expected an empty light lane");
+    (0..12).any(|_| {
+        (node.produce_block().entries.iter())
+            .any(|entry| entry.transaction == calls[0] && entry.receipt.error_code.is_none())
+    })
+}
+
+#[test]
+#[should_panic(expected = "known issue: a light call expires behind heavy overflows")]
+fn known_issue_heavy_overflows_make_no_call_of_another_throttled_sender_expire() {
+    assert!(is_executed_after_backlog(1));
+    assert!(
+        is_executed_after_backlog(2),
+        "known issue: a light call expires behind heavy overflows"
+    );
 }
