@@ -1,6 +1,6 @@
 /** What a browser's tabs share: its storage and its connections. */
 
-import type { Browser } from "playwright-core";
+import type { Browser, Page } from "playwright-core";
 import { beforeAll, expect, test } from "vitest";
 
 import { raceTimeout } from "../../sdk/typescript/src/timers.js";
@@ -213,5 +213,51 @@ test.fails(
     const script = `import("/client.js").then(({ Client }) =>
     new Promise((onPending) => new Client(location.origin).watchTransactions({ onPending })))`;
     expect(await page.evaluate(script)).toHaveLength(0);
+  },
+);
+
+/** Returns a page that has collected a call's receipt, and whose record of that removal never reaches IndexedDB. */
+async function openPageWithQueuedRemoval(): Promise<Page> {
+  const proxy = await FaultProxy.start(devnet.getUrl());
+  const page = await openPage(browser, `${proxy.url}/explorer`);
+  await page.evaluate(`(async () => {
+    const { Client } = await import("/client.js");
+    const { put } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.put = function (record) {
+      if (!("removalTimeMs" in record)) return put.call(this, record);
+      Object.defineProperty(this.transaction, "oncomplete", { set() {} });
+    };
+    // The release of the claim is lost too.
+    IDBObjectStore.prototype.delete = () => {};
+    const client = new Client(location.origin, { retryTimeoutMs: 60000 });
+    const arcade = await client.loadContract("arcade");
+    await arcade.callAction(await client.getDevnetSigner("player4"), "roll", {});
+  })()`);
+  return page;
+}
+
+const PENDING_COUNT_SCRIPT = `import("/client.js").then(({ Client }) => new Promise((resolve) =>
+  new Client(location.origin).watchTransactions({ onPending: ({ length }) => resolve(length) })))`;
+
+test("a collected call is not pending again after a reload has aborted its backup's removal", async () => {
+  const page = await openPageWithQueuedRemoval();
+  await page.reload();
+  expect(await page.evaluate(PENDING_COUNT_SCRIPT)).toBe(0);
+  await expect.poll(() => page.evaluate(() => Object.keys(sessionStorage).join())).not.toContain("/removal/");
+  const script = `(async () => {
+    const client = new (await import("/client.js")).Client(location.origin, { retryTimeoutMs: 60000 });
+    const arcade = await client.loadContract("arcade");
+    return (await arcade.callAction(await client.getDevnetSigner("player4"), "roll", {})).receipt.outcome;
+  })()`;
+  expect(await page.evaluate(script)).toBe("executed");
+});
+
+test.fails(
+  "known issue: a collected call is pending again if its tab closed during the removal",
+  async () => {
+    const page = await openPageWithQueuedRemoval();
+    const tab = await openTab(page.context(), page.url());
+    await page.goto("about:blank");
+    expect(await tab.evaluate(PENDING_COUNT_SCRIPT)).toBe(0);
   },
 );

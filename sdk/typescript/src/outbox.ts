@@ -78,7 +78,7 @@ export class Outbox {
     this.#store = new TransactionStore(storage);
     if (!storage || storage !== findLocalStorage()) return;
     this.#claims = new TabClaims();
-    this.#backup = new OutboxBackup(this.#store);
+    this.#backup = new OutboxBackup(this.#store, this.#claims);
   }
 
   /**
@@ -311,7 +311,6 @@ export class Outbox {
     if (isStored) this.#store.removeTransaction(id, mayHaveExecuted(result));
     // A client of release 0.3.0 removes an entry without its claim and its backup.
     if (isStored || this.#ownTransactions.has(transaction) || resendTimes.has(transaction)) {
-      void this.#claims?.releaseClaim(id);
       const removal = this.#backup?.removeRecord(id);
       // A refused transaction could still run after a crash. An executed one would be paid again after a reload during this wait.
       if (removal && result instanceof ApiError) await removal;

@@ -1,0 +1,21 @@
+# A collected call is reported again if its tab closes before the removal is recorded
+
+Status: open.
+
+**Found by** a tester who retested the browser fixes. A page awaited three transfers and reloaded at once. The next
+identical transfer got a `PendingTransactionError` in 2 of 3 runs, and in 2 of 2 with syncs of 100 ms. A kill of the
+browser had the same effect. Nothing executes twice, but submitting that error's transaction yields the old receipt.
+
+**Cause.** An executed call [does not wait](bug-collected-transaction-pending-again.md) for the record of its removal,
+because a reload during that wait paid twice. The end of a page aborts its queued IndexedDB transactions, so the backup
+and the claim stay.
+
+**Partial fix.** A marker in `sessionStorage` lasts until both writes have ended, and the tab's next page repeats them.
+After that, 0 of 15 reloads failed, 6 of them with syncs of 100 ms. A closed tab or a killed browser loses the marker.
+
+**Failed attempt.** Repeating only the backup's removal still failed in the first trial, because the claim stayed.
+
+**Not tried.** A marker in `localStorage` should cover a closed tab too, but not a kill.
+
+**Test.** `web/tests/tabs.test.ts`, "a collected call is not pending again after a reload…" and "known issue: a
+collected call is pending again…".
