@@ -139,21 +139,27 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [cpu-limit-cancels-loss](bug-cpu-limit-cancels-loss.md): On producers with a CPU limit, a long losing path costs its view, so the player draws again.
 - [duplicate-key-unseen](bug-duplicate-key-unseen.md): A second node with a producer's key can vote while the first one's votes are in no certificate.
 - [earlier-protocol-versions](bug-earlier-protocol-versions.md): Chains on protocol versions 1 to 3 keep the faults of their rules.
+- [empty-node-adopts-abandoned-branch](bug-empty-node-adopts-abandoned-branch.md): An empty or restored node installs an abandoned snapshot although its seeds are live.
 - [excess-sockets-evict-each-other](bug-excess-sockets-evict-each-other.md): Players beyond a follower's connection limit evict each other.
 - [flood-at-shared-address](bug-flood-at-shared-address.md): A flood over many connections limits the other players at its address.
 - [group-fills-owed-calls](bug-group-fills-owed-calls.md): A group's owed calls can stop the draws of a game's other players.
+- [heavy-backlog-expires-light-calls](bug-heavy-backlog-expires-light-calls.md): A group's heavy overflows make another throttled player's valid calls expire.
 - [index-changes-for-unseen-rows](bug-index-changes-for-unseen-rows.md): An index's function can change unnoticed for values that no row has yet.
 - [isolated-node-serves-abandoned-blocks](bug-isolated-node-serves-abandoned-blocks.md): A node that has not heard of a recovery serves abandoned blocks.
 - [large-receipt-cancels-loss](bug-large-receipt-cancels-loss.md): On a thin link, a large receipt costs its view, so the player draws again.
 - [large-transaction-costs-a-view](bug-large-transaction-costs-a-view.md): On thin links, each attempt to include a large transaction can delay everyone by a few seconds.
 - [large-unverified-responses](bug-large-unverified-responses.md): A faulty peer can make a node buffer two responses of 96 MiB.
 - [leader-only-caches](bug-leader-only-caches.md): Rows or code that only a leader has cached can cost it its view.
+- [long-draws-delay-light-calls](bug-long-draws-delay-light-calls.md): On producers with a CPU limit, one player's long draws double the latency of the others.
 - [long-keys-raise-charges](bug-long-keys-raise-charges.md): One player's long keys raise the charge for another's key.
 - [long-thin-links-keep-backlog](bug-long-thin-links-keep-backlog.md): On links that are both thin and long, the backlog after a halt costs further views.
+- [missed-follower-halts-producers](bug-missed-follower-halts-producers.md): While a follower that missed a recovery runs, one producer's restart stops every producer.
 - [mistyped-player-key](bug-mistyped-player-key.md): About one in 16 mistyped players' keys is accepted.
 - [old-node-omits-sponsored](bug-old-node-omits-sponsored.md): Beside a 0.2.0 node, the TypeScript client can miss what a sponsor has paid.
 - [old-tab-leaves-backup](bug-old-tab-leaves-backup.md): A call that only a tab of release 0.3.0 collected is reported again.
+- [pending-pause-or-restriction](bug-pending-pause-or-restriction.md): A pending pause, or a restriction without a base, can undo a later change.
 - [producer-ends-drawn-run](bug-producer-ends-drawn-run.md): A dishonest producer can end any run as `time_exceeded` after its draw.
+- [queued-removal-lost](bug-queued-removal-lost.md): A collected call is reported again if its tab closes before the removal is recorded.
 - [quorum-restart-pauses](bug-quorum-restart-pauses.md): A restart of more than `f` producers pauses the chain for seconds.
 - [random-reads-exceed-disk](bug-random-reads-exceed-disk.md): On a state that exceeds memory, calls with random keys can outrun the disk and expire.
 - [raw-blocks-are-public](bug-raw-blocks-are-public.md): Anyone who reaches the API can rebuild the state, although snapshots are only for the admin address.
