@@ -133,9 +133,11 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 ## Open bugs
 
 - [accepted-calls-expire-in-overload](bug-accepted-calls-expire-in-overload.md): Under overload, the pool accepts calls that expire before a block has room for them.
+- [batch-rotation-loses-session](bug-batch-rotation-loses-session.md): A signed batch that replaces a session key leaves neither key.
 - [call-sent-without-backup](bug-call-sent-without-backup.md): A call is sent without a backup if IndexedDB does not open, or fails after the claim.
 - [cleared-guest-key-returns](bug-cleared-guest-key-returns.md): A guest's key returns after `localStorage.clear()`.
 - [clocks-without-agreed-time](bug-clocks-without-agreed-time.md): More than `f` clocks that are behind from their start slow the chain, or stall its launch.
+- [concurrent-renewals-fail](bug-concurrent-renewals-fail.md): Concurrent renewals of one session key can fail as stale.
 - [cpu-limit-cancels-loss](bug-cpu-limit-cancels-loss.md): On producers with a CPU limit, a long losing path costs its view, so the player draws again.
 - [duplicate-key-unseen](bug-duplicate-key-unseen.md): A second node with a producer's key can vote while the first one's votes are in no certificate.
 - [earlier-protocol-versions](bug-earlier-protocol-versions.md): Chains on protocol versions 1 to 3 keep the faults of their rules.
@@ -158,6 +160,8 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [old-node-omits-sponsored](bug-old-node-omits-sponsored.md): Beside a 0.2.0 node, the TypeScript client can miss what a sponsor has paid.
 - [old-tab-leaves-backup](bug-old-tab-leaves-backup.md): A call that only a tab of release 0.3.0 collected is reported again.
 - [pending-pause-or-restriction](bug-pending-pause-or-restriction.md): A pending pause, or a restriction without a base, can undo a later change.
+- [prefixed-secret-is-printed](bug-prefixed-secret-is-printed.md): A secret key with a `0x` prefix in place of its path is printed.
+- [prepared-end-undoes-renewed-offer](bug-prepared-end-undoes-renewed-offer.md): A prepared `end-sponsorship` ends an offer that was renewed after a recovery.
 - [producer-ends-drawn-run](bug-producer-ends-drawn-run.md): A dishonest producer can end any run as `time_exceeded` after its draw.
 - [queued-removal-lost](bug-queued-removal-lost.md): A collected call is reported again if its tab closes before the removal is recorded.
 - [quorum-restart-pauses](bug-quorum-restart-pauses.md): A restart of more than `f` producers pauses the chain for seconds.
@@ -167,6 +171,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [refusal-waits-for-expiry](bug-refusal-waits-for-expiry.md): A refusal that the client cannot find before sending takes until the expiry.
 - [released-vote-conflicts](bug-released-vote-conflicts.md): An emptied producer can sign a nullify vote that conflicts with its lost finalize vote.
 - [reports-without-votes-enlarge-blocks](bug-reports-without-votes-enlarge-blocks.md): Faulty producers that report fast replay and withhold some votes make those blocks too large for a slow quorum.
+- [retry-undoes-shortened-session](bug-retry-undoes-shortened-session.md): `createSession` can reinstate a shortened session.
 - [slow-draw-delays-long-calls](bug-slow-draw-delays-long-calls.md): Between distant producers, a slow draw delays the long calls of other little-used actions.
 - [stall-accumulates-candidates](bug-stall-accumulates-candidates.md): The block log grows for as long as views advance without a final block.
 - [undetected-overflow](bug-undetected-overflow.md): Some arithmetic wraps, and an action outlasts the overflow of its call after a draw.

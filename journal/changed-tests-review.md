@@ -89,3 +89,5 @@ It ran only the first test below, and read the others.
 | The new `nginx_spreads_requests_over_followers_that_pass_only_the_slow_check` | Retries for 180 s until one request avoids the first follower | It detects the bug, but not an uneven spread |
 
 After this review, the three nginx tests got the reviewer's repairs: the limit of 5 s, one skip in four requests with a `fail_timeout` of 600 s, and an answer from each follower.
+
+A tester read the tests that `041e070` changed. `recovery_reaches_only_plain_players` is as strict under version 3, and asserts a **weaker** rule under version 4: a role can take over a sponsor within its limit. No unit test of the audit covers that rule's model.
