@@ -39,10 +39,14 @@ pub fn read_key_file(path: &Path) -> anyhow::Result<[u8; 32]> {
 pub(crate) fn read_key_list(path: &Path) -> anyhow::Result<Vec<[u8; 32]>> {
     let file_name = path.display();
     let text = read_text_file(path).with_context(|| {
-        match <[u8; 32]>::from_hex(path.to_string_lossy().trim()) {
-            Ok(_) => "expected the path of a key file, got 64 hex digits".to_owned(),
-            Err(_) => format!("cannot read key file {file_name}"),
-        }
+        let path = path.to_string_lossy();
+        let hex_runs = path.split(|character: char| !character.is_ascii_hexdigit());
+        // Half of a key's digits are a secret too.
+        let redacted_path = (hex_runs.filter(|run| run.len() >= 32))
+            .fold(path.to_string(), |path, run| {
+                path.replacen(run, &format!("<{} hex digits>", run.len()), 1)
+            });
+        format!("cannot read key file {redacted_path}")
     })?;
     let mode = path.metadata()?.permissions().mode() & 0o777;
     ensure!(
@@ -63,4 +67,24 @@ pub fn write_key_file(path: &Path, seed: &[u8; 32]) -> anyhow::Result<()> {
         .open(path)
         .and_then(|mut file| writeln!(file, "{}", hex::encode(seed)).and_then(|()| file.sync_all()))
         .with_context(|| format!("cannot create key file {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn secret_key_in_a_path_is_not_printed() {
+        let secret = "5e".repeat(32);
+        for path in [
+            format!("0x{secret}"),
+            format!("\"{secret}\","),
+            secret.repeat(2),
+            secret[..63].to_owned(),
+        ] {
+            let message = format!("{:#}", read_key_file(Path::new(&path)).unwrap_err());
+            assert!(!message.contains(&secret[..32]), "{message}");
+            assert!(message.contains("hex digits>"), "{message}");
+        }
+    }
 }
