@@ -133,11 +133,9 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 ## Open bugs
 
 - [accepted-calls-expire-in-overload](bug-accepted-calls-expire-in-overload.md): Under overload, the pool accepts calls that expire before a block has room for them.
-- [batch-rotation-loses-session](bug-batch-rotation-loses-session.md): A signed batch that replaces a session key leaves neither key.
 - [call-sent-without-backup](bug-call-sent-without-backup.md): A call is sent without a backup if IndexedDB does not open, or fails after the claim.
 - [cleared-guest-key-returns](bug-cleared-guest-key-returns.md): A guest's key returns after `localStorage.clear()`.
 - [clocks-without-agreed-time](bug-clocks-without-agreed-time.md): More than `f` clocks that are behind from their start slow the chain, or stall its launch.
-- [concurrent-renewals-fail](bug-concurrent-renewals-fail.md): Concurrent renewals of one session key can fail as stale.
 - [cpu-limit-cancels-loss](bug-cpu-limit-cancels-loss.md): On producers with a CPU limit, a long losing path costs its view, so the player draws again.
 - [duplicate-key-unseen](bug-duplicate-key-unseen.md): A second node with a producer's key can vote while the first one's votes are in no certificate.
 - [earlier-protocol-versions](bug-earlier-protocol-versions.md): Chains on protocol versions 1 to 3 keep the faults of their rules.
@@ -159,9 +157,6 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [mistyped-player-key](bug-mistyped-player-key.md): About one in 16 mistyped players' keys is accepted.
 - [old-node-omits-sponsored](bug-old-node-omits-sponsored.md): Beside a 0.2.0 node, the TypeScript client can miss what a sponsor has paid.
 - [old-tab-leaves-backup](bug-old-tab-leaves-backup.md): A call that only a tab of release 0.3.0 collected is reported again.
-- [pending-pause-or-restriction](bug-pending-pause-or-restriction.md): A pending pause, or a restriction without a base, can undo a later change.
-- [prefixed-secret-is-printed](bug-prefixed-secret-is-printed.md): A secret key with a `0x` prefix in place of its path is printed.
-- [prepared-end-undoes-renewed-offer](bug-prepared-end-undoes-renewed-offer.md): A prepared `end-sponsorship` ends an offer that was renewed after a recovery.
 - [producer-ends-drawn-run](bug-producer-ends-drawn-run.md): A dishonest producer can end any run as `time_exceeded` after its draw.
 - [queued-removal-lost](bug-queued-removal-lost.md): A collected call is reported again if its tab closes before the removal is recorded.
 - [quorum-restart-pauses](bug-quorum-restart-pauses.md): A restart of more than `f` producers pauses the chain for seconds.
@@ -171,7 +166,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [refusal-waits-for-expiry](bug-refusal-waits-for-expiry.md): A refusal that the client cannot find before sending takes until the expiry.
 - [released-vote-conflicts](bug-released-vote-conflicts.md): An emptied producer can sign a nullify vote that conflicts with its lost finalize vote.
 - [reports-without-votes-enlarge-blocks](bug-reports-without-votes-enlarge-blocks.md): Faulty producers that report fast replay and withhold some votes make those blocks too large for a slow quorum.
-- [retry-undoes-shortened-session](bug-retry-undoes-shortened-session.md): `createSession` can reinstate a shortened session.
+- [signed-limit-undoes-later-one](bug-signed-limit-undoes-later-one.md): A pending allowance or quota from `tx sign` can undo a later one.
 - [slow-draw-delays-long-calls](bug-slow-draw-delays-long-calls.md): Between distant producers, a slow draw delays the long calls of other little-used actions.
 - [stall-accumulates-candidates](bug-stall-accumulates-candidates.md): The block log grows for as long as views advance without a final block.
 - [undetected-overflow](bug-undetected-overflow.md): Some arithmetic wraps, and an action outlasts the overflow of its call after a draw.
@@ -200,6 +195,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [back-button-cached-reads](bug-back-button-cached-reads.md): After the Back button, a page got old answers that were marked as current.
 - [backup-of-stale-node](bug-backup-of-stale-node.md): A backup of a stale node gave no warning.
 - [batch-hides-refusal-height](bug-batch-hides-refusal-height.md): The response to a batch did not say which state had refused a transaction.
+- [batch-rotation-loses-session](bug-batch-rotation-loses-session.md): A signed batch that replaces a session key leaves neither key.
 - [bench-reconnects-without-backoff](bug-bench-reconnects-without-backoff.md): `bench` reconnected without backoff.
 - [browser-crash-loses-guest-key](bug-browser-crash-loses-guest-key.md): A crash of the browser could lose a new guest's only key.
 - [browser-crash-pays-twice](bug-browser-crash-pays-twice.md): After a crash of the browser, a repeated call paid twice.
@@ -227,6 +223,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [commands-fail-behind-proxy](bug-commands-fail-behind-proxy.md): Behind a proxy, one restored follower failed exports, backups and lookups.
 - [completed-range-skips-branch-check](bug-completed-range-skips-branch-check.md): A feed that resumed after its last block ended without a check of the branch.
 - [concurrent-calls-open-connections](bug-concurrent-calls-open-connections.md): Each concurrent repeated call opened its own HTTP connection.
+- [concurrent-renewals-fail](bug-concurrent-renewals-fail.md): Concurrent renewals of one session key can fail as stale.
 - [config-check-skips-api-settings](bug-config-check-skips-api-settings.md): `config check` accepted API settings with which the node does not start.
 - [conflicting-node-serves-blocks](bug-conflicting-node-serves-blocks.md): A node that knew of another branch kept serving its own blocks.
 - [consensus-port-panic](bug-consensus-port-panic.md): A node panicked if its consensus port was in use for a moment.
@@ -374,8 +371,11 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [past-range-waits-on-halted-chain](bug-past-range-waits-on-halted-chain.md): A subscription to a past range waited silently for as long as the chain was halted.
 - [pending-contract-change](bug-pending-contract-change.md): A pending resumption or deployment undid a later change.
 - [pending-key-change](bug-pending-key-change.md): A pending change of keys undid a later revocation.
+- [pending-pause-or-restriction](bug-pending-pause-or-restriction.md): A pending pause, or a restriction without a base, can undo a later change.
 - [pending-restriction-or-session-key](bug-pending-restriction-or-session-key.md): A pending session key or restriction undid a later change.
+- [prefixed-secret-is-printed](bug-prefixed-secret-is-printed.md): A secret key with a `0x` prefix in place of its path is printed.
 - [prepared-deployment-unchecked](bug-prepared-deployment-unchecked.md): A prepared deployment was not checked after its activation.
+- [prepared-end-undoes-renewed-offer](bug-prepared-end-undoes-renewed-offer.md): A prepared `end-sponsorship` ends an offer that was renewed after a recovery.
 - [probe-accepts-wrong-host](bug-probe-accepts-wrong-host.md): `epoch schedule` took any host that accepted connections on the right port for the producer.
 - [producer-without-mesh-is-ready](bug-producer-without-mesh-is-ready.md): A producer without consensus connections stayed ready, and every call that it accepted expired.
 - [proven-account-omits-ban](bug-proven-account-omits-ban.md): `getProvenAccount` showed a banned account like any other.
@@ -405,9 +405,11 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [resume-keeps-lost-certificates](bug-resume-keeps-lost-certificates.md): `chain resume` left the chain halted if a journal was ahead of its block log.
 - [resumed-feeds-repeat-reads](bug-resumed-feeds-repeat-reads.md): Feeds that resumed together each read the same stored blocks.
 - [retried-call-not-exported](bug-retried-call-not-exported.md): An export showed a retried payment only as failed.
+- [retry-undoes-shortened-session](bug-retry-undoes-shortened-session.md): `createSession` can reinstate a shortened session.
 - [return-to-abandoned-branch](bug-return-to-abandoned-branch.md): A recovery that returned to an abandoned branch left the other one valid in the archive.
 - [revocation-restores-base](bug-revocation-restores-base.md): A pending grant undid a revocation that had restored the account.
 - [revoked-copy-hides-valid-copy](bug-revoked-copy-hides-valid-copy.md): A pending copy with a revoked key hid a validly signed copy of the same transaction.
+- [role-recovers-sponsor](bug-role-recovers-sponsor.md): A recovery role could take over a sponsor.
 - [row-reader-dead-after-recovery](bug-row-reader-dead-after-recovery.md): After a recovery, a client that had read only rows failed with `node_behind`.
 - [row-without-key-parts](bug-row-without-key-parts.md): `getRow` failed for a table whose key is `()`.
 - [rust-client-time-drifts](bug-rust-client-time-drifts.md): The Rust client's time drifted while block time ran slow.

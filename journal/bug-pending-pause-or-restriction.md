@@ -1,7 +1,5 @@
 # A pending pause, or a restriction without a base, can undo a later change
 
-Status: open.
-
 **Found by** reading 041e070, the fix for [pending restrictions](bug-pending-restriction-or-session-key.md).
 
 **Symptom.** A pause or a restriction is delayed, and is repeated and undone meanwhile. If it arrives before its expiry,
@@ -10,8 +8,12 @@ it takes effect again, also under protocol version 4.
 **Cause.** The base of a pause holds no count. `tx sign` attaches no base to most restrictions, nor does the TypeScript
 client to `remove_key`, and a change without a base is never stale.
 
-**No fix was attempted.** The likely fix is to include `pause_count` in the base of a pause, and to attach a base in both clients.
+**Fix.** The base of a pause holds `pause_count`. The TypeScript client attaches a base to `remove_key`, and `tx sign`
+to every change but [allowances and quotas](bug-signed-limit-undoes-later-one.md), which also covers an unban and a resumption.
 
-**Test.** `known_issue_pending_pause_is_stale_after_a_resumption` and
-`known_issue_pending_ban_without_a_base_is_stale_after_an_unban` are expected to fail. The second builds its own
-transaction and runs neither client, so a fix in the clients must replace it.
+**Cost.** Two more requests for each such change, so `tx sign` needs a node for it. It writes its output at least once
+a second, because a long batch of such lines could otherwise expire before it is written. Of two concurrent pauses,
+the second fails as stale, with the contract paused.
+
+**Test.** `pending_pause_is_stale_after_a_resumption`, `signed_ban_or_pause_undoes_no_later_change`, and "a delayed
+removal does not remove a key that was restored" in `key-changes.test.ts`. No test covers the limit of one second.

@@ -17,8 +17,8 @@ commands attach.
 game's tests showed.
 
 **Cost.** 48 bytes in the revision, a field in the API, and two more requests for each session key. `tx sign` needs a
-node for one, and the removal of any session key makes its account's pending ones stale. A pause, and a restriction
-from `tx sign` or the TypeScript client, is still never stale.
+node for one. Later fixes cover [the removal of another session key](bug-batch-rotation-loses-session.md), and
+[pauses and the clients' restrictions](bug-pending-pause-or-restriction.md).
 
 **Test.** `pending_restriction_is_stale_only_after_its_own_repetition_was_undone`,
 `signed_addition_reinstates_no_removed_session_key`, `key-changes.test.ts`.

@@ -1,11 +1,13 @@
 # A prepared `end-sponsorship` ends an offer that was renewed after a recovery
 
-Status: open.
-
 **Found by** a tester of the fixes of accounts and rights.
 
 **Symptom.** After a recovery that kept the key, a transaction prepared before it ended the renewed offer.
 
-**Attempts.** None, for lack of time.
+**Cause.** A recovery ended the offer without counting that in `restriction_counts`, so an equal offer restored the base.
 
-**Test.** None yet.
+**Fix.** It counts.
+
+**Cost.** None.
+
+**Test.** `pending_end_of_a_sponsorship_is_stale_after_a_recovery`.

@@ -5,8 +5,8 @@ use serde::de::Error;
 use serde_json::{Value, json};
 
 use crate::{
-    Account, AccountRevision, ErrorCode, Hash, KeyScope, Name, PublicKey, Rules, SystemAction,
-    decode, encode,
+    Account, AccountKey, AccountRevision, ErrorCode, Hash, KeyScope, Name, PublicKey, Rules,
+    SystemAction, decode, encode,
 };
 
 /// The `action` and `args` fields of a transaction for the `system` contract.
@@ -69,6 +69,7 @@ impl SystemRequest {
 
 const BASE_FIELD: &str = "account_base";
 const MAX_REVOKED_KEYS: usize = 32;
+const SPONSORSHIP_INDEX: usize = 5;
 
 impl SystemAction {
     /// Returns the existing account that the action changes, or whose contract it changes, if `sender` sends it.
@@ -145,7 +146,7 @@ impl SystemAction {
             Self::SetDeployPermission { .. } => Some(2),
             Self::SetRole { .. } => Some(3),
             Self::SetBanned { .. } => Some(4),
-            Self::SetSponsorship { .. } => Some(5),
+            Self::SetSponsorship { .. } => Some(SPONSORSHIP_INDEX),
             _ => None,
         }
     }
@@ -173,7 +174,10 @@ impl SystemAction {
             _ => return None,
         };
         *count = count.saturating_add(1);
-        if let Some(index) = self.get_restriction_index() {
+        let ends_sponsorship = self.is_recovery(sender) && account.sponsorship.is_some();
+        let index =
+            (self.get_restriction_index()).or(ends_sponsorship.then_some(SPONSORSHIP_INDEX));
+        if let Some(index) = index {
             let count = &mut revision.restriction_counts[index];
             *count = count.saturating_add(1);
         }
@@ -184,6 +188,53 @@ impl SystemAction {
         Some(revision)
     }
 
+    fn get_new_keys(&self) -> &[AccountKey] {
+        match self {
+            Self::SetKeys { keys, .. } => keys,
+            Self::AddKey { key } => std::slice::from_ref(key),
+            _ => &[],
+        }
+    }
+
+    fn lists_key(&self, public_key: &PublicKey) -> bool {
+        (self.get_new_keys().iter()).any(|key| key.public_key == *public_key)
+    }
+
+    fn lists_session_key(&self) -> bool {
+        (self.get_new_keys().iter()).any(|key| key.scope != KeyScope::Full)
+    }
+
+    /// Returns whether the action of `sender` may run on `account` if it has `base`.
+    pub fn is_current_base(
+        &self,
+        base: Hash,
+        sender: Name,
+        account: &Account,
+        revision: &AccountRevision,
+    ) -> bool {
+        let is_base_of = |account: &Account, revision: &AccountRevision| {
+            base == self.compute_account_base(sender, account, revision)
+        };
+        if is_base_of(account, revision) {
+            return true;
+        }
+        if self.is_recovery(sender) {
+            // A recovery to new keys stays current even if a thief has added them meanwhile.
+            return is_base_of(&Account::default(), revision);
+        }
+        // The base also holds `revocation_count`. If that is unchanged, each key that was revoked
+        // since the signature is one removal of a session key.
+        let mut earlier = revision.clone();
+        self.lists_session_key()
+            && (revision.revoked_keys.iter())
+                .take_while(|key| !self.lists_key(key))
+                .zip((0..revision.session_removal_count).rev())
+                .any(|(_, removal_count)| {
+                    earlier.session_removal_count = removal_count;
+                    is_base_of(account, &earlier)
+                })
+    }
+
     /// Returns the digest of the parts of `account` and its `revision` that the action of `sender`
     /// replaces or depends on.
     pub fn compute_account_base(
@@ -192,20 +243,13 @@ impl SystemAction {
         account: &Account,
         revision: &AccountRevision,
     ) -> Hash {
-        let new_keys = match self {
-            Self::SetKeys { keys, .. } => keys.as_slice(),
-            Self::AddKey { key } => std::slice::from_ref(key),
-            _ => &[],
-        };
-        let is_listed =
-            |public_key: &PublicKey| (new_keys.iter()).any(|key| key.public_key == *public_key);
         let mut replaced_value = match self {
             Self::SetAllowance { .. } => encode(&account.window.allowance_us),
             Self::SetQuota { .. } => encode(&account.storage_quota_bytes),
             Self::SetDeployPermission { .. } => encode(&account.can_deploy),
             // Other session keys come and go without affecting the change.
             Self::SetKeys { .. } | Self::AddKey { .. } => encode(&Vec::from_iter(
-                (account.keys.iter()).filter(|key| is_listed(&key.public_key)),
+                (account.keys.iter()).filter(|key| self.lists_key(&key.public_key)),
             )),
             Self::SetRole { .. } => encode(&account.role.as_ref().map(|grant| grant.role)),
             Self::SetBanned { .. } => encode(&account.is_banned),
@@ -214,9 +258,7 @@ impl SystemAction {
                 sponsorship.map(|_| revision.revocation_count),
             )),
             Self::Deploy { .. } => encode(&revision.deployment_count),
-            Self::SetPaused {
-                is_paused: false, ..
-            } => encode(&revision.pause_count),
+            Self::SetPaused { .. } => encode(&revision.pause_count),
             Self::RemoveKey { public_key } => encode(&Vec::from_iter(
                 (revision.revoked_keys.iter()).filter(|key| *key == public_key),
             )),
@@ -231,7 +273,7 @@ impl SystemAction {
         let authority = if self.is_recovery(sender) {
             // A thief who does not know the new keys must not be able to make a recovery stale.
             let revoked_count = (revision.revoked_keys.iter())
-                .filter(|key| is_listed(key))
+                .filter(|key| self.lists_key(key))
                 .count();
             Some((
                 revoked_count.try_into().unwrap_or(u8::MAX),
@@ -239,10 +281,10 @@ impl SystemAction {
                 revision.recovery_count,
             ))
         } else {
-            let mut count = revision.revocation_count;
-            if new_keys.iter().any(|key| key.scope != KeyScope::Full) {
-                count = count.saturating_add(revision.session_removal_count);
+            if self.lists_session_key() {
+                replaced_value.extend(encode(&revision.session_removal_count));
             }
+            let count = revision.revocation_count;
             (self.depends_on_keys(account))
                 .then(|| (account.threshold, Vec::from_iter(full_keys), count))
         };

@@ -7,7 +7,7 @@ import { hex } from "@scure/base";
 import { decodeValue } from "./abi/decode.js";
 import { encodeValue } from "./abi/encode.js";
 import { parseValue } from "./abi/parse.js";
-import { createStructType } from "./abi/schema.js";
+import { type AbiType, createStructType } from "./abi/schema.js";
 import type {
   Account,
   AccountKey,
@@ -79,6 +79,18 @@ const BASE_TYPE = createStructType("AccountBase", [
   { name: "replaced", type: { list: KEY_TYPE } },
 ]);
 
+const REMOVAL_BASE_TYPE = createStructType("RemovalBase", [
+  { name: "authority", type: { option: AUTHORITY_TYPE } },
+  { name: "replaced", type: { list: BYTES_32 } },
+]);
+
+/** The arguments of the actions to which {@link attachAccountBase} appends a base. */
+const KEY_CHANGE_TYPES = new Map<string, AbiType>([
+  ["add_key", KEY_TYPE],
+  ["remove_key", BYTES_32],
+  ["set_keys", SET_KEYS_TYPE],
+]);
+
 export interface AccountOptions {
   requiredUs?: number | bigint;
   sponsor?: string;
@@ -141,7 +153,14 @@ export function createAddKeyAction(key: AccountKey): Action {
 /** The sender removes a key from its own account. */
 export function createRemoveKeyAction(publicKey: string): Action {
   const encodedArgs = encodeValue(BYTES_32, publicKey, "publicKey");
-  return { contract: "system", action: "remove_key", args: { public_key: publicKey }, encodedArgs };
+  const args = { public_key: publicKey };
+  return {
+    contract: "system",
+    action: "remove_key",
+    args,
+    encodedArgs,
+    keyChange: { keys: [], removedKey: publicKey },
+  };
 }
 
 /** `account` or the operator replaces all of the account's keys. */
@@ -151,43 +170,57 @@ export function createSetKeysAction(account: string, keys: AccountKey[], thresho
   return { contract: "system", action: "set_keys", args, encodedArgs, keyChange: { account, keys } };
 }
 
+type KeyState = Pick<
+  Account,
+  | "name"
+  | "keys"
+  | "threshold"
+  | "revocation_count"
+  | "recovery_count"
+  | "session_removal_count"
+  | "revoked_keys"
+>;
+
 /** Makes `action` fail as `stale_account_change` if it would undo a later change of `current`. */
 export function attachAccountBase(
   { keyChange, ...action }: Action,
   sender: string,
-  current: Pick<
-    Account,
-    | "name"
-    | "keys"
-    | "threshold"
-    | "revocation_count"
-    | "recovery_count"
-    | "session_removal_count"
-    | "revoked_keys"
-  >,
+  current: KeyState,
 ): Action {
-  const newKeys = keyChange?.keys.map(({ public_key }) => public_key.toLowerCase());
-  const hasSessionKey = keyChange?.keys.some(({ scope }) => scope !== "full");
-  const removalCount = hasSessionKey ? (current.session_removal_count ?? 0) : 0;
-  const revokedKeys = (current.revoked_keys ?? []).filter((key) => newKeys?.includes(key));
-  const content = {
-    // A recovery does not depend on the keys that a thief can change.
-    authority:
-      sender === current.name
-        ? {
-            threshold: current.threshold,
-            keys: current.keys.filter(({ scope }) => scope === "full").map(convertKey),
-            count: BigInt((current.revocation_count ?? 0) + removalCount),
-          }
-        : { threshold: revokedKeys.length, keys: [], count: BigInt(current.recovery_count ?? 0) },
-    replaced: current.keys.filter(({ public_key }) => newKeys?.includes(public_key)).map(convertKey),
-  };
-  const base = sha256(concatBytes(BASE_DOMAIN, encodeValue(BASE_TYPE, content, "account")));
+  const content =
+    keyChange?.removedKey === undefined
+      ? encodeAdditionBase(keyChange?.keys ?? [], sender, current)
+      : encodeRemovalBase(keyChange.removedKey, current);
+  const base = sha256(concatBytes(BASE_DOMAIN, content));
   return {
     ...action,
     args: { ...(action.args as object), account_base: hex.encode(base) },
     encodedArgs: concatBytes(action.encodedArgs, base),
   };
+}
+
+function encodeAdditionBase(keys: AccountKey[], sender: string, current: KeyState): Uint8Array {
+  const newKeys = keys.map(({ public_key }) => public_key.toLowerCase());
+  const replaced = current.keys.filter(({ public_key }) => newKeys.includes(public_key)).map(convertKey);
+  if (sender !== current.name) {
+    // A recovery does not depend on the keys that a thief can change.
+    const revokedKeys = (current.revoked_keys ?? []).filter((key) => newKeys.includes(key));
+    const authority = { threshold: revokedKeys.length, keys: [], count: BigInt(current.recovery_count ?? 0) };
+    return encodeValue(BASE_TYPE, { authority, replaced }, "account");
+  }
+  const authority = {
+    threshold: current.threshold,
+    keys: current.keys.filter(({ scope }) => scope === "full").map(convertKey),
+    count: BigInt(current.revocation_count ?? 0),
+  };
+  const content = encodeValue(BASE_TYPE, { authority, replaced }, "account");
+  if (keys.every(({ scope }) => scope === "full")) return content;
+  return concatBytes(content, encodeValue("u64", BigInt(current.session_removal_count ?? 0), "account"));
+}
+
+function encodeRemovalBase(publicKey: string, current: KeyState): Uint8Array {
+  const replaced = (current.revoked_keys ?? []).filter((key) => key === publicKey.toLowerCase());
+  return encodeValue(REMOVAL_BASE_TYPE, { authority: null, replaced }, "account");
 }
 
 /** Returns whether a change between two states of an account can have revoked the session key `publicKey`. */
@@ -211,10 +244,11 @@ export function removeAccountBase({
   action,
   args,
 }: Pick<Transaction, "contract" | "action" | "args">): Uint8Array {
-  if (contract !== "system" || !["add_key", "set_keys"].includes(action)) return args;
+  const type = KEY_CHANGE_TYPES.get(action);
+  if (contract !== "system" || !type) return args;
   const prefix = args.subarray(0, -sha256.outputLen);
   try {
-    decodeValue(action === "add_key" ? KEY_TYPE : SET_KEYS_TYPE, prefix);
+    decodeValue(type, prefix);
     return prefix;
   } catch {
     // No proper prefix of an encoding is itself one.

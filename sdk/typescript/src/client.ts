@@ -295,32 +295,44 @@ export class Client {
     this.#requestedSessions.set(sessionId, contract);
     const readAccount = () =>
       this.#transport.requestAnyNode<Json<Account>>({ path: getAccountPath(owner.account) }, CURRENT);
-    const addKey = async (account: Json<Account>, attemptCount = 1): Promise<void> => {
-      const { keys, slot } = account;
+    const findSession = ({ keys }: Json<Account>) => {
       const scope = keys.find(({ public_key }) => public_key === key.publicKey)?.scope;
-      if (typeof scope === "object" && scope.session.expiry_slot > slot)
-        checkContract(scope.session.contract);
+      return typeof scope === "object" ? scope.session : undefined;
+    };
+    const hasActiveSession = (account: Json<Account>) => {
+      const session = findSession(account);
+      if (!session || session.expiry_slot <= account.slot) return false;
+      checkContract(session.contract);
+      return true;
+    };
+    const addKey = async (account: Json<Account>, attemptCount = 1): Promise<void> => {
+      // It throws if the key has a session with another contract.
+      hasActiveSession(account);
       const session = {
         contract,
-        expiry_slot: slot + countSlots(await this.#planner.getCachedChain(), durationSeconds),
+        expiry_slot: account.slot + countSlots(await this.#planner.getCachedChain(), durationSeconds),
       };
+      const action = createAddKeyAction({ public_key: key.publicKey, scope: { session } });
       try {
-        await this.sendAction(owner, createAddKeyAction({ public_key: key.publicKey, scope: { session } }));
+        await this.sendAction(owner, action).catch((error: unknown) => {
+          if (!(error instanceof PendingTransactionError)) throw error;
+          // Another tab is adding the same key with the same expiry.
+          return this.submitTransaction(error.transaction);
+        });
       } catch (error) {
-        const isStale = error instanceof MeterchainError && error.code === "stale_account_change";
-        if (!isStale || attemptCount >= MAX_SESSION_ATTEMPTS) throw error;
-        // A concurrent renewal, or the end of another session, also makes the addition stale.
+        if (!(error instanceof MeterchainError && error.code === "stale_account_change")) throw error;
         const current = await readAccount();
         if (mayHaveRevokedKey(account, current, key.publicKey)) throw error;
+        const isChanged = findSession(current)?.expiry_slot !== findSession(account)?.expiry_slot;
+        // A concurrent change of this session counts as the later one, so it is never overwritten.
+        if (isChanged && hasActiveSession(current)) return;
+        if (isChanged || attemptCount >= MAX_SESSION_ATTEMPTS) throw error;
+        // A new full key also makes the addition stale.
         await addKey(current, attemptCount + 1);
       }
     };
     try {
       await addKey(await readAccount());
-    } catch (error) {
-      if (!(error instanceof PendingTransactionError)) throw error;
-      // Another tab is adding the same key with the same expiry.
-      await this.submitTransaction(error.transaction);
     } finally {
       this.#requestedSessions.delete(sessionId);
     }

@@ -91,12 +91,12 @@ test("a delayed addition of a session key does not undo a sign-out", async () =>
   await client.createSession(owner, "arcade", { key });
 });
 
-test("concurrent renewals of one session key both succeed", async () => {
+test("concurrent renewals of one session key all succeed", async () => {
   const [owner, key] = [await new Client(devnet.urls).getDevnetSigner("player0"), SecretKey.generate()];
-  const renewals = [600, 1_200].map((durationSeconds) =>
-    new Client(devnet.urls).createSession(owner, "arcade", { key, durationSeconds }),
+  const renewals = Array.from({ length: 8 }, (_, index) =>
+    new Client(devnet.urls).createSession(owner, "arcade", { key, durationSeconds: 600 * (index + 1) }),
   );
-  await expect(Promise.all(renewals)).resolves.toHaveLength(2);
+  await expect(Promise.all(renewals)).resolves.toHaveLength(8);
 });
 
 test("a pending session survives the removal of another key, but not of its own", async () => {
@@ -118,4 +118,46 @@ test("a pending session survives the removal of another key, but not of its own"
     const { keys } = await client.getAccount("player1");
     expect(keys.some(({ public_key }) => public_key === key.publicKey)).toBe(!isSameKey);
   }
+});
+
+test("a delayed renewal does not reinstate a session that was shortened and has expired", async () => {
+  const [client, otherClient] = [new Client(devnet.urls), new Client(devnet.urls)];
+  const [owner, key] = [await client.getDevnetSigner("player1"), SecretKey.generate()];
+  await otherClient.createSession(owner, "arcade", { key });
+  const scope = { session: { contract: "arcade", expiry_slot: (await client.getAccount("player1")).slot } };
+  const shortenedKey = { public_key: key.publicKey, scope };
+  vi.spyOn(client, "sendAction").mockImplementationOnce(async (signer, action) => {
+    const delayed = await client.signAction(signer, action, { maxCpuUs: 1_000 });
+    await otherClient.sendAction(owner, createAddKeyAction(shortenedKey));
+    return client.submitTransaction(delayed);
+  });
+  await expect(client.createSession(owner, "arcade", { key })).rejects.toMatchObject({
+    code: "stale_account_change",
+  });
+  expect((await client.getAccount("player1")).keys).toContainEqual(shortenedKey);
+});
+
+test("a pending session survives the addition of a full key", async () => {
+  const [client, otherClient] = [new Client(devnet.urls), new Client(devnet.urls)];
+  const owner = await client.getDevnetSigner("player1");
+  vi.spyOn(client, "sendAction").mockImplementationOnce(async (signer, action) => {
+    const delayed = await client.signAction(signer, action, { maxCpuUs: 1_000 });
+    await otherClient.sendAction(owner, createAddKeyAction(generateKey()));
+    return client.submitTransaction(delayed);
+  });
+  const [key] = (await client.createSession(owner, "arcade")).keys;
+  const { keys } = await client.getAccount("player1");
+  expect(keys.map(({ public_key }) => public_key)).toContain(key.publicKey);
+});
+
+test("a delayed removal does not remove a key that was restored", async () => {
+  const client = new Client(devnet.urls);
+  const [owner, key] = [await client.getDevnetSigner("player0"), generateKey()];
+  const [addition, removal] = [createAddKeyAction(key), createRemoveKeyAction(key.public_key)];
+  await client.sendAction(owner, addition);
+  const delayed = await client.signAction(owner, removal);
+  await client.sendAction(owner, removal);
+  await client.sendAction(owner, addition);
+  await expect(client.submitTransaction(delayed)).rejects.toMatchObject({ code: "stale_account_change" });
+  await client.sendAction(owner, removal);
 });

@@ -140,11 +140,10 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
     /// Whoever replaces an account's keys gains its rights, so `role` recovers only a plain player.
     fn check_recovery(&self, role: &Role, name: &Name) -> Result<(), Halt> {
         let account = self.load_account(name)?;
-        let rules = self.host.environment.rules;
         let is_player = *name != Name::OPERATOR
             && account.window.allowance_us <= role.max_allowance_us
             && account.role.is_none()
-            && (account.sponsorship.is_none() || rules.ends_sponsorship_on_recovery)
+            && account.sponsorship.is_none()
             && !account.can_deploy
             && read_contract(self.host.state, name)?.is_none();
         Ok(require_condition(is_player, ErrorCode::Unauthorized)?)
@@ -153,11 +152,7 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
     /// Checks `base` against the account that `action` changes, and counts a revocation.
     fn advance_revision(&mut self, action: &SystemAction, base: Option<Hash>) -> Result<(), Halt> {
         let sender = self.sender;
-        let Some(name) = (action.get_changed_account(sender)).or(matches!(
-            action,
-            SystemAction::RemoveKey { .. }
-        )
-        .then_some(sender)) else {
+        let Some(name) = action.get_changed_account(sender) else {
             return Ok(());
         };
         // Pausing a name without an account fails as `unknown_contract`.
@@ -165,13 +160,9 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
             true => Account::default(),
             false => self.load_account(&name)?,
         };
-        let is_recovery = action.is_recovery(sender);
         let revision = read_account_revision(self.host.state, &name)?;
         if let Some(base) = base {
-            let is_base_of =
-                |account: &Account| base == action.compute_account_base(sender, account, &revision);
-            // A recovery to new keys stays current even if a thief has added them meanwhile.
-            let is_current = is_base_of(&account) || is_recovery && is_base_of(&Account::default());
+            let is_current = action.is_current_base(base, sender, &account, &revision);
             require_condition(is_current, ErrorCode::StaleAccountChange)?;
         }
         if let Some(revision) = action.compute_next_revision(sender, &account, revision) {

@@ -283,7 +283,7 @@ fn only_a_deployment_or_a_pause_makes_a_change_of_a_contract_stale() {
                 None
             );
             let is_stale = match action {
-                SetPaused { is_paused, .. } => !is_paused && *later == pause,
+                SetPaused { .. } => *later == pause,
                 _ => action == later,
             };
             let error_code = chain.run_transaction(pending).error_code;
@@ -504,8 +504,7 @@ fn pending_restriction_is_stale_only_after_its_own_repetition_was_undone() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a pending pause undoes a resumption")]
-fn known_issue_pending_pause_is_stale_after_a_resumption() {
+fn pending_pause_is_stale_after_a_resumption() {
     let (mut chain, contract) = (TestChain::default(), parse_name("probe"));
     let actions = [true, false].map(|is_paused| SetPaused {
         contract,
@@ -515,26 +514,55 @@ fn known_issue_pending_pause_is_stale_after_a_resumption() {
     for action in &actions {
         assert_eq!(chain.run_system_action("operator", action).error_code, None);
     }
-    assert_eq!(
-        chain.run_transaction(pending).error_code,
-        STALE,
-        "known issue: a pending pause undoes a resumption"
-    );
+    assert_eq!(chain.run_transaction(pending).error_code, STALE);
 }
 
-/// The pending ban has no base, as `tx sign` encodes it.
 #[test]
-#[should_panic(expected = "known issue: a ban without a base undoes an unban")]
-fn known_issue_pending_ban_without_a_base_is_stale_after_an_unban() {
-    let (mut chain, account) = (TestChain::default(), parse_name("player0"));
-    let actions = [true, false].map(|is_banned| SetBanned { account, is_banned });
-    let pending = chain.create_system_transaction("operator", &actions[0]);
-    for action in &actions {
-        assert_eq!(chain.run_system_action("operator", action).error_code, None);
+fn pending_end_of_a_sponsorship_is_stale_after_a_recovery() {
+    let mut chain = TestChain::default();
+    let offer = Sponsorship {
+        contract: parse_name("arcade"),
+        player_allowance_us: 1,
+    };
+    let [start, end] = [Some(offer), None].map(|sponsorship| SetSponsorship { sponsorship });
+    chain.run_system_action("player0", &start);
+    let pending = prepare_change(&chain, "player0", &end);
+    let recovery = create_key_change(derive_full_key("other"));
+    chain.run_system_action("operator", &recovery);
+    assert_eq!(chain.run_system_action("player0", &start).error_code, None);
+    assert_eq!(chain.run_transaction(pending).error_code, STALE);
+}
+
+#[test]
+fn pending_session_key_survives_up_to_32_removals_of_other_session_keys() {
+    let key = create_session_key("new", "arcade", u64::MAX);
+    let other_key = create_session_key("old", "arcade", u64::MAX);
+    let add_and_remove = |chain: &mut TestChain, key: AccountKey| {
+        let public_key = key.public_key;
+        for action in [AddKey { key }, RemoveKey { public_key }] {
+            assert_eq!(chain.run_system_action("player0", &action).error_code, None);
+        }
+    };
+    for action in [AddKey { key }, create_key_change(key)] {
+        for is_revoked in [false, true] {
+            let mut chain = TestChain::default();
+            // A removal before the signature does not count.
+            add_and_remove(&mut chain, key);
+            let pending = Transaction {
+                expiry_slot: chain.head.header.slot + 100,
+                ..prepare_change(&chain, "player0", &action)
+            };
+            if is_revoked {
+                add_and_remove(&mut chain, key);
+            }
+            for removal_count in 1..=33 {
+                add_and_remove(&mut chain, other_key);
+                assert_eq!(
+                    chain.clone().run_transaction(pending.clone()).error_code,
+                    STALE.filter(|_| is_revoked || removal_count > 32),
+                    "{action:?} after {removal_count} removals, is_revoked {is_revoked}"
+                );
+            }
+        }
     }
-    chain.run_transaction(pending);
-    assert!(
-        !chain.get_account("player0").is_banned,
-        "known issue: a ban without a base undoes an unban"
-    );
 }

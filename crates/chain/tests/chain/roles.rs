@@ -275,11 +275,11 @@ fn recovery_is_a_right_of_its_own_with_a_rate_limit() {
 
 #[test]
 fn recovery_reaches_only_plain_players() {
-    check_recovery_targets(Rules::V3, Some(Unauthorized));
-    check_recovery_targets(Rules::V4, None);
+    check_recovery_targets(Rules::V3);
+    check_recovery_targets(Rules::V4);
 }
 
-fn check_recovery_targets(rules: &'static Rules, sponsor_error_code: Option<ErrorCode>) {
+fn check_recovery_targets(rules: &'static Rules) {
     let mut chain = TestChain::with_rules(rules);
     let unlimited = Role {
         max_allowance_us: u64::MAX,
@@ -309,16 +309,7 @@ fn check_recovery_targets(rules: &'static Rules, sponsor_error_code: Option<Erro
             None
         );
     }
-    for (sender, expected) in [
-        ("player1", Some(Unauthorized)),
-        ("player0", sponsor_error_code),
-    ] {
-        assert_eq!(
-            run_action(&mut chain, sender, &replace_keys("player2")),
-            expected
-        );
-    }
-    for account in ["operator", "player1", "player3", "arcade"] {
+    for account in ["operator", "player1", "player2", "player3", "arcade"] {
         assert_eq!(
             run_action(&mut chain, "player0", &replace_keys(account)),
             Some(Unauthorized),
@@ -359,14 +350,8 @@ fn recovery_ends_a_sponsorship_from_version_4_on() {
         (Rules::V3, "operator", sponsorship),
         (Rules::V4, "player1", sponsorship),
         (Rules::V4, "operator", None),
-        (Rules::V4, "player0", None),
     ] {
         let mut chain = TestChain::with_rules(rules);
-        let role = Role {
-            max_allowance_us: u64::MAX,
-            ..RECOVERY
-        };
-        set_role(&mut chain, "player0", Some(role));
         for (sender, action) in [
             ("player1", SetSponsorship { sponsorship }),
             (sender, replace_keys("player1")),

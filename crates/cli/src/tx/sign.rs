@@ -23,6 +23,8 @@ use crate::preflight::{check_call, check_new_points};
 use crate::submit::Call;
 
 const BATCH_LINE_COUNT: usize = 4_096;
+/// Lines that need a node must not use up the lifetime of the lines before them.
+const MAX_BATCH_DURATION: Duration = Duration::from_secs(1);
 /// A pipe can stay open across an upgrade of the contract.
 const ABI_LIFETIME: Duration = Duration::from_secs(2);
 const MIN_SIGNATURES_PER_TASK: usize = 64;
@@ -72,15 +74,22 @@ impl SignOptions {
             abis: BTreeMap::new(),
         };
         let (mut reader, mut writer) = (LineReader::from_stdin(), LineWriter::new(output));
-        while let Some(lines) = reader.read_batch(BATCH_LINE_COUNT) {
-            let (mut bodies, mut result) = (Vec::new(), Ok(()));
-            for (line_number, request) in lines {
+        let mut lines = Vec::new().into_iter();
+        loop {
+            if lines.as_slice().is_empty() {
+                match reader.read_batch(BATCH_LINE_COUNT) {
+                    Some(batch) => lines = batch.into_iter(),
+                    None => return writer.finish(),
+                }
+            }
+            let (mut bodies, mut result, start_time) = (Vec::new(), Ok(()), Instant::now());
+            for (line_number, request) in lines.by_ref() {
                 result = encoder
                     .create_body(request)
                     .await
                     .map(|body| bodies.push(body))
                     .with_context(|| format!("line {line_number}"));
-                if result.is_err() {
+                if result.is_err() || start_time.elapsed() >= MAX_BATCH_DURATION {
                     break;
                 }
             }
@@ -97,18 +106,6 @@ impl SignOptions {
                 return writer.finish().and(result);
             }
         }
-        writer.finish()
-    }
-}
-
-/// Returns whether `action` lets keys control an account or use a right. Only such a line is worth
-/// the two requests for its account base.
-fn grants_authority(action: &SystemAction) -> bool {
-    match action {
-        SystemAction::SetKeys { .. } | SystemAction::AddKey { .. } => true,
-        SystemAction::SetRole { role, .. } => role.is_some(),
-        SystemAction::SetDeployPermission { can_deploy, .. } => *can_deploy,
-        _ => false,
     }
 }
 
@@ -162,10 +159,10 @@ impl RequestEncoder {
                 call = attach_account_base(&self.network, call).await?;
                 check_call(&self.network, &call, false).await?;
             }
-            Some(action) if grants_authority(&action) => {
-                call = attach_account_base(&self.network, call).await?;
-            }
-            _ => {}
+            // A batch often sets these for an account that an earlier line creates or changes, which
+            // would make a base stale.
+            Some(SystemAction::SetAllowance { .. } | SystemAction::SetQuota { .. }) | None => {}
+            Some(_) => call = attach_account_base(&self.network, call).await?,
         }
         Ok(call.to_transaction(max_cpu_us.0, expiry_slot))
     }

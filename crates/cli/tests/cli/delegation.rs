@@ -1,4 +1,4 @@
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::support::{TestDevnet, create_request};
 
@@ -169,8 +169,7 @@ fn signed_addition_reinstates_no_removed_session_key() {
     let public_key = public_key.trim();
     let scope = json!({ "session": { "contract": "arcade", "expiry_slot": 1_u64 << 40 } });
     let args = json!({ "key": { "public_key": public_key, "scope": scope } });
-    let mut request = create_request("player0", "add_key", args);
-    request["contract"] = json!("system");
+    let request = create_system_request("player0", "add_key", args);
     let lines = devnet.sign_requests(&[request.clone(), request]);
     devnet.submit_signed("p0", &lines[..1], "?wait=final");
     devnet.run_json(&format!(
@@ -178,4 +177,98 @@ fn signed_addition_reinstates_no_removed_session_key() {
     ));
     let results = devnet.submit_signed("p0", &lines[1..], "?wait=final");
     assert_eq!(results[0]["receipt"]["error_code"], "stale_account_change");
+}
+
+fn create_system_request(sender: &str, action: &str, args: Value) -> Value {
+    let mut request = create_request(sender, action, args);
+    request["contract"] = json!("system");
+    request
+}
+
+/// Returns the error codes of `lines`, each of which is final before the next is sent.
+fn submit_in_order(devnet: &TestDevnet, lines: &[Value]) -> Vec<Value> {
+    let submit = |line| {
+        let receipt = devnet.submit_signed("p0", line, "?wait=final")[0]["receipt"].take();
+        assert!(receipt.is_object(), "{line:?} has no receipt");
+        receipt["error_code"].clone()
+    };
+    lines.chunks(1).map(submit).collect()
+}
+
+/// Signs `changes[0]`, runs both changes, and returns the error code of the signed one.
+fn run_delayed_change(devnet: &TestDevnet, action: &str, changes: &[Value; 2]) -> Value {
+    let sign = |args: &Value| {
+        devnet.sign_requests(&[create_system_request("operator", action, args.clone())])
+    };
+    let delayed = sign(&changes[0]);
+    for args in changes {
+        assert_eq!(submit_in_order(devnet, &sign(args)), [Value::Null]);
+    }
+    submit_in_order(devnet, &delayed).remove(0)
+}
+
+#[test]
+fn signed_ban_or_pause_undoes_no_later_change() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    for values in [[true, false], [false, true]] {
+        let bans = values.map(|value| json!({ "account": "player0", "is_banned": value }));
+        let pauses = values.map(|value| json!({ "contract": "arcade", "is_paused": value }));
+        for (action, changes) in [("set_banned", bans), ("set_paused", pauses)] {
+            let error_code = run_delayed_change(&devnet, action, &changes);
+            assert_eq!(error_code, "stale_account_change", "{changes:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a signed allowance undoes a later one")]
+fn known_issue_signed_allowance_undoes_no_later_change() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let changes =
+        ["1000", "2000"].map(|value| json!({ "account": "player0", "allowance_us": value }));
+    assert_eq!(
+        run_delayed_change(&devnet, "set_allowance", &changes),
+        "stale_account_change",
+        "known issue: a signed allowance undoes a later one"
+    );
+}
+
+#[test]
+fn signed_batch_creates_an_account_and_sets_its_limits() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let keys = devnet.get_json("p0", "/v1/accounts/player0")["keys"].take();
+    let creation = json!({ "name": "ann", "keys": keys, "threshold": 1, "allowance_us": "1000", "used_us": "0" });
+    let requests = [
+        ("create_account", creation),
+        (
+            "set_quota",
+            json!({ "account": "ann", "storage_quota_bytes": "1000" }),
+        ),
+        (
+            "set_allowance",
+            json!({ "account": "ann", "allowance_us": "2000" }),
+        ),
+        ("set_banned", json!({ "account": "ann", "is_banned": true })),
+    ]
+    .map(|(action, args)| create_system_request("operator", action, args));
+    let error_codes = submit_in_order(&devnet, &devnet.sign_requests(&requests));
+    assert_eq!(error_codes, vec![Value::Null; 4]);
+}
+
+#[test]
+fn signed_batch_replaces_a_session_key() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let [old_key, new_key] = ["old", "new"].map(|name| {
+        let output = devnet.run_command(&format!("key generate {name}.key"));
+        let scope = json!({ "session": { "contract": "arcade", "expiry_slot": 1_u64 << 40 } });
+        json!({ "public_key": output.expect_success().stdout.trim(), "scope": scope })
+    });
+    let requests = [
+        ("add_key", json!({ "key": old_key })),
+        ("remove_key", json!({ "public_key": old_key["public_key"] })),
+        ("add_key", json!({ "key": new_key })),
+    ]
+    .map(|(action, args)| create_system_request("player0", action, args));
+    let error_codes = submit_in_order(&devnet, &devnet.sign_requests(&requests));
+    assert_eq!(error_codes, vec![Value::Null; 3]);
 }

@@ -45,7 +45,7 @@ pub struct Rules {
     pub has_slot_in_resumed_seed: bool,
     /// Whether a change of an account can have a [`base`](crate::SystemRequest::base).
     pub has_account_bases: bool,
-    /// Whether a recovery ends the account's sponsorship, and a role can recover a sponsor.
+    /// Whether a recovery ends the account's sponsorship.
     pub ends_sponsorship_on_recovery: bool,
     /// Whether an overflowing division or conversion is `arithmetic_overflow`, and `cpu_exceeded`
     /// cannot replace that code.

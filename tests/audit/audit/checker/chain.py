@@ -182,9 +182,7 @@ class ChainModel:
         self.charge_payer(header, transaction, receipt)
         self.prizes.apply_entry(header, transaction, receipt)
         if transaction.contract == "system" and transaction.action in DELEGATED_ACTIONS:
-            unrecoverable = {*self.deployers, *self.deployments.deployments}
-            if header.protocol_version < 4:
-                unrecoverable.update(self.sponsors.offers)
+            unrecoverable = {*self.deployers, *self.deployments.deployments, *self.sponsors.offers}
             self.roles.check_delegated_action(header, transaction, receipt, unrecoverable)
         if transaction.contract == "system" and receipt.error_code is None:
             self.apply_system_action(header, transaction)

@@ -242,7 +242,7 @@ class Probes:
             [
                 ("operator", None, "set_keys", encode_set_keys(name, keys)),
                 (name, signers[full_key], "add_key", encode_key(session_key)),
-                (name, signers[full_key], "remove_key", {"public_key": other_key}),
+                (name, signers[full_key], "remove_key", bytes.fromhex(other_key)),
             ]
         )
         signed = self.sign_action(
