@@ -105,15 +105,22 @@ impl<E: RuntimeContext, A: Application> Automaton for EngineAutomaton<E, A> {
                 .turns
                 .update(|monitor, _| monitor.is_skipped(context.view))
         {
+            (self.turns).update(|monitor, _| monitor.record_decline(context.view));
             return oneshot::channel().1;
         }
         let block_id = self.application.propose(context);
         let (mut sender, receiver) = oneshot::channel();
+        let turns = self.turns.clone();
         let proposal = async move {
             tokio::select! {
                 biased;
                 () = sender.closed() => false,
-                block_id = block_id => block_id.is_ok_and(|id| sender.send(Digest(id.0)).is_ok()),
+                block_id = block_id => {
+                    if block_id.is_err() {
+                        turns.update(|monitor, _| monitor.record_decline(context.view));
+                    }
+                    block_id.is_ok_and(|id| sender.send(Digest(id.0)).is_ok())
+                }
             }
         };
         let (beacons, turns, view) = (self.beacons.clone(), self.turns.clone(), context.view);

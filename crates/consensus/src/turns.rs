@@ -86,7 +86,7 @@ impl Turns {
                     control.send(&Recipients::All, Body::ClockRequest { request_time_us });
                     continue;
                 }
-                _ if deadline <= now => return,
+                _ if deadline <= now => return self.monitor.lock().record_timeout(),
                 _ => {}
             }
             let wake_time = expiry.map_or(deadline, |expiry| expiry.time.min(deadline));

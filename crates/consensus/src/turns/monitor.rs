@@ -62,6 +62,10 @@ struct Turn {
     probe: Option<Probe>,
     expiry_reason: Option<SkipReason>,
     has_proposal: bool,
+    /// Whether this producer leads the view and has declined it.
+    has_declined: bool,
+    /// Set once one of the engine's timeouts has fired, to whether the leader was still awaited.
+    was_leader_awaited: Option<bool>,
     /// The latest request for more time.
     extension_time: Option<SystemTime>,
     /// When this producer's own work last kept it from voting, after [`LEADER_TIMEOUT`].
@@ -123,6 +127,7 @@ impl TurnMonitor {
         self.rate_votes(now);
         if let Some(turn) = self.turn.take() {
             self.rate_duration(&turn);
+            self.update_view_timeout(&turn, now);
         }
         // After `f` attempts the engine's timeouts apply, so a network that is slow as a whole advances.
         let may_expire = self.expiry_count < self.fault_bound;
@@ -142,6 +147,8 @@ impl TurnMonitor {
             probe: None,
             expiry_reason: None,
             has_proposal: false,
+            has_declined: false,
+            was_leader_awaited: None,
             extension_time: None,
             work_time: None,
         });
@@ -227,7 +234,8 @@ impl TurnMonitor {
         Some(turn.view)
     }
 
-    /// Returns [`Self::get_expiry`] and the engine's `deadline`, as extensions postpone them.
+    /// Returns [`Self::get_expiry`] and the engine's `deadline`, as extensions and the view timeout
+    /// of a slow network postpone them.
     ///
     /// This producer's own work outweighs its peers' votes to nullify, so a view survives for as
     /// long as more than `f` voters still replay its block.
@@ -241,6 +249,13 @@ impl TurnMonitor {
         }
         let Some(turn) = &self.turn else {
             return (None, deadline);
+        };
+        // After the first timeout, `deadline` only times the retransmissions of the vote.
+        let deadline = match self.reputation.get_view_timeout() {
+            Some(timeout) if turn.was_leader_awaited.is_none() && self.is_leader_awaited(turn) => {
+                deadline.max(turn.entry_time + timeout)
+            }
+            _ => deadline,
         };
         let end_time =
             self.extension_start_time.unwrap_or(turn.entry_time) + MAX_EXTENDED_VIEW_TIME;
@@ -257,6 +272,44 @@ impl TurnMonitor {
             expiry,
             extend(deadline, turn.work_time.max(turn.extension_time)),
         )
+    }
+
+    /// Returns whether the leader of `turn` is reachable, and neither producer has abandoned the view.
+    fn is_leader_awaited(&self, turn: &Turn) -> bool {
+        let record = self.views.get(&turn.view);
+        self.is_reachable[turn.leader]
+            && !turn.has_declined
+            && turn.expiry_reason.is_none()
+            && record.is_none_or(|record| !record.nullify_voters.contains(&turn.leader))
+    }
+
+    /// Records that this producer makes no block for `view`.
+    pub fn record_decline(&mut self, view: u64) {
+        if let Some(turn) = self.turn.as_mut().filter(|turn| turn.view == view) {
+            turn.has_declined = true;
+        }
+    }
+
+    /// Records that the engine's timer fires now, at the deadline of [`Self::extend_timeouts`].
+    pub fn record_timeout(&mut self) {
+        let is_awaited = (self.turn.as_ref()).is_some_and(|turn| self.is_leader_awaited(turn));
+        if let Some(turn) = &mut self.turn {
+            turn.was_leader_awaited.get_or_insert(is_awaited);
+        }
+    }
+
+    /// Tells the reputation whether `turn`, which ends `now`, had too little time or how much it used.
+    fn update_view_timeout(&mut self, turn: &Turn, now: SystemTime) {
+        let duration = now.duration_since(turn.entry_time).unwrap_or_default();
+        let is_notarized =
+            (self.views.get(&turn.view)).is_some_and(|record| record.notarization_time.is_some());
+        match turn.was_leader_awaited {
+            Some(true) if duration > COSTLY_VIEW_DURATION => {
+                self.reputation.record_timeout(turn.leader);
+            }
+            None if is_notarized => self.reputation.record_view_duration(turn.leader, duration),
+            _ => {}
+        }
     }
 
     /// Skips the leader of `turn` for one rotation per slot of its extension, so that `f` leaders
@@ -348,6 +401,7 @@ impl TurnMonitor {
             self.reputation.record_failure(turn.leader, view);
         }
         self.rate_duration(&turn);
+        self.update_view_timeout(&turn, now);
         Some((turn.leader, reason))
     }
 

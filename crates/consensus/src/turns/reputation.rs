@@ -6,12 +6,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use meterchain_leader::timing::{CERTIFICATION_TIMEOUT, LEADER_TIMEOUT};
+
 /// Assumed until enough leaders have been observed.
 const INITIAL_BEACON_AGE: Duration = Duration::from_millis(100);
 /// Each consecutive failed turn doubles the rotations until the next attempt, up to this many.
 const MAX_BACKOFF_ROTATIONS: u64 = 8;
 /// A late voter still gets one turn in this many rotations, whoever has made its votes late.
 const GUARANTEED_TURN_ROTATIONS: u64 = 16;
+/// The view timeout of a slow network doubles up to this.
+const MAX_VIEW_TIMEOUT: Duration = Duration::from_secs(12);
 
 /// Why a producer's turn made no block.
 #[derive(
@@ -50,6 +54,8 @@ struct Record {
     late_views: VecDeque<u64>,
     /// The highest age of its beacons in its last turn.
     beacon_age: Option<Duration>,
+    /// The time that its next turn needs, if the engine's timeouts have been too short for it.
+    view_timeout: Option<Duration>,
     failure_count: u32,
     /// Its turns before this view are skipped.
     retry_view: u64,
@@ -121,6 +127,29 @@ impl Reputation {
         typical_age.copied().unwrap_or(INITIAL_BEACON_AGE)
     }
 
+    /// Records that the turn of `leader` timed out, so that it needs twice the time.
+    pub fn record_timeout(&mut self, leader: usize) {
+        let timeout = (self.get_view_timeout().unwrap_or_default()).max(CERTIFICATION_TIMEOUT);
+        self.records[leader].view_timeout = Some(MAX_VIEW_TIMEOUT.min(2 * timeout));
+    }
+
+    /// Records that the block of `leader` was certified after `duration`. That never raises the view
+    /// timeout.
+    pub fn record_view_duration(&mut self, leader: usize, duration: Duration) {
+        self.records[leader].view_timeout = (self.get_view_timeout())
+            .filter(|_| duration > LEADER_TIMEOUT)
+            .map(|timeout| timeout.min(2 * duration));
+    }
+
+    /// Returns the highest view timeout of any leader but the worst `f`, or `None` if the engine's
+    /// timeouts suffice.
+    pub fn get_view_timeout(&self) -> Option<Duration> {
+        let timeouts = self.records.iter().filter_map(|record| record.view_timeout);
+        let mut timeouts = Vec::from_iter(timeouts);
+        timeouts.sort_unstable();
+        timeouts.into_iter().nth_back(self.fault_bound)
+    }
+
     pub fn is_late_voter(&self, index: usize) -> bool {
         self.records[index].late_views.len() > self.fault_bound
     }
@@ -184,5 +213,38 @@ impl Reputation {
             find_reason(other).is_some() && get_severity(other) > get_severity(index)
         });
         find_reason(index).filter(|_| worse_producers.count() < self.fault_bound)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_timeouts_of_more_than_f_leaders_raise_the_view_timeout() {
+        let mut reputation = Reputation::new(7, 2);
+        (0..20).for_each(|index| reputation.record_timeout(index % 2));
+        (2..7).for_each(|leader| reputation.record_view_duration(leader, MAX_VIEW_TIMEOUT));
+        assert_eq!(reputation.get_view_timeout(), None);
+        let timeouts_s = [2, 3, 4, 5, 6, 0, 1, 2, 3, 4].map(|leader| {
+            reputation.record_timeout(leader);
+            reputation.get_view_timeout().unwrap().as_secs()
+        });
+        assert_eq!(timeouts_s, [3, 3, 3, 6, 6, 6, 12, 12, 12, 12]);
+    }
+
+    #[test]
+    fn view_timeout_follows_shorter_views_whatever_f_leaders_do() {
+        let mut reputation = Reputation::new(7, 2);
+        (0..21).for_each(|index| reputation.record_timeout(index % 7));
+        for (duration_ms, expected_ms) in [(2_000, Some(4_000)), (500, None)] {
+            let duration = Duration::from_millis(duration_ms);
+            (0..2).for_each(|leader| reputation.record_timeout(leader));
+            (2..7).for_each(|leader| reputation.record_view_duration(leader, duration));
+            assert_eq!(
+                reputation.get_view_timeout(),
+                expected_ms.map(Duration::from_millis)
+            );
+        }
     }
 }

@@ -212,3 +212,44 @@ fn network_that_is_slow_as_a_whole_keeps_finalizing() {
         assert_reached(&report, "chain.final_blocks", 40);
     });
 }
+
+#[test]
+fn chain_slows_down_when_the_syncs_of_every_quorum_outlast_the_timeouts() {
+    let cases = [(4, 4, 600, 10), (7, 7, 1_000, 6), (4, 2, 2_000, 3)];
+    cases
+        .into_par_iter()
+        .for_each(|(producer_count, slow_count, sync_ms, min_block_count)| {
+            let mut scenario = Scenario::new(1, producer_count, 90_000);
+            scenario.add_fault(5_000, 85_000, 0..slow_count, Fault::SlowDisk { sync_ms });
+            let blocks = run_checked(&scenario).producers.into_iter();
+            let block_count = blocks
+                .filter(|(time_ms, _)| (55_000..90_000).contains(time_ms))
+                .count();
+            assert!(
+                block_count >= min_block_count,
+                "{block_count} blocks with {slow_count} of {producer_count} disks at {sync_ms} ms"
+            );
+        });
+}
+
+/// The leader stops either while the view timeout is still raised, or after it has been reset.
+#[test]
+fn leader_that_stops_after_slow_syncs_have_ended_delays_no_block_beyond_1_s() {
+    let cases = [26_500, 34_000]
+        .into_iter()
+        .flat_map(|stop_ms| (0..4).map(move |index| (index, stop_ms)));
+    cases.par_bridge().for_each(|(index, stop_ms)| {
+        let mut scenario = Scenario::new(1, 4, 42_000);
+        scenario.add_fault(5_000, 20_000, 0..4, Fault::SlowDisk { sync_ms: 600 });
+        scenario.add_fault(stop_ms, 42_000 - stop_ms, [index], Fault::Pause);
+        let blocks = run_checked(&scenario).producers;
+        let gaps_ms = (blocks.windows(2))
+            .filter(|pair| pair[1].0 > stop_ms && pair[0].0 < 42_000)
+            .map(|pair| pair[1].0 - pair[0].0);
+        let gap_ms = gaps_ms.max().unwrap();
+        assert!(
+            gap_ms <= 1_000,
+            "gap_ms={gap_ms}, index={index}, stop_ms={stop_ms}"
+        );
+    });
+}
