@@ -19,7 +19,7 @@ the catch-up after a probe, the real producer never learned that it was behind.
 
 **Cost.** A frozen seed delays a query of the seeds, as before an import from the archive, by 5 s instead of 1.5 s. A
 listener of release 0.3.0 keeps its limit. The mesh is unchanged: that producer, which had also been paused for 5 s, did
-not regain its consensus connections, and so reported itself stale.
+not regain its consensus connections, and so reported itself stale. That was [fixed later](bug-distant-producer-loses-mesh.md).
 
 **Test.** `node_catches_up_and_attaches_over_a_round_trip_of_seconds` and
 `producer_notices_its_lag_over_a_round_trip_of_1800_ms`.

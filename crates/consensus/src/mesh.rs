@@ -5,6 +5,7 @@ mod epoch_channel;
 mod inbound_queue;
 mod link_host;
 mod network_config;
+mod timed_handshake;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -23,13 +24,13 @@ use meterchain_transport::{FRAME_MARKER, LinkPeer, Links};
 use meterchain_types::{EpochConfig, Name};
 use tokio::sync::{Mutex, Notify, watch};
 
-use self::dial_schedule::{PeerSet, schedule_dials};
+use self::dial_schedule::{PeerSet, Refusals, schedule_dials};
 pub use self::epoch_channel::{EngineChannel, EpochReceiver, EpochSender};
 use self::inbound_queue::InboundQueue;
 use self::link_host::MeshLinkHost;
 pub use self::network_config::MAX_MESSAGE_BYTES;
 use self::network_config::create_network_config;
-pub(crate) use self::network_config::parse_addresses;
+pub(crate) use self::network_config::{CONNECT_TIMEOUT, parse_addresses};
 use crate::scheme::{decode_array, get_private_key};
 use crate::{ConsensusConfig, ConsensusError, ConsensusStatus, RuntimeContext};
 
@@ -288,7 +289,13 @@ pub struct StartedMesh {
 /// Starts listening. No peer is admitted before [`Mesh::join_producer_set`].
 pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> StartedMesh {
     let status = ConsensusStatus::new(context.child("clock"), config);
-    let network_config = create_network_config(config);
+    let refusals = Refusals::default();
+    let network_config = create_network_config(
+        context.child("handshakes"),
+        config,
+        status.clone(),
+        refusals.clone(),
+    );
     let (mut network, oracle) = lookup::Network::new(context.child("network"), network_config);
     let register_channel = |index: u8| {
         let is_priority = index < BLOCKS_INDEX;
@@ -353,7 +360,7 @@ pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> Started
     let (dial_oracle, local_key) = (oracle.clone(), get_private_key(&config.keys).public_key());
     context
         .child("dial_schedule")
-        .spawn(|clock| schedule_dials(clock, dial_oracle, local_key, peer_set_receiver));
+        .spawn(|clock| schedule_dials(clock, dial_oracle, local_key, refusals, peer_set_receiver));
     let task = context.spawn(move |_| async move {
         let _ = network.start().await;
         ConsensusError::Stopped("mesh")

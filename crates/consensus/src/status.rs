@@ -42,7 +42,8 @@ pub enum GateState {
 
 struct Peer {
     name: Name,
-    /// The tick of the last message on the connection, even if the peer filter dropped it.
+    /// The tick of the last message on the connection, even if the peer filter dropped it. For a new
+    /// connection it is the tick from which a message can arrive.
     received_tick: Option<u64>,
     /// The tick of the last message that passed the peer filter.
     accepted_tick: Option<u64>,
@@ -344,6 +345,16 @@ impl ConsensusStatus {
         self.record_tick(key, |peer| &mut peer.received_tick);
     }
 
+    /// Records a handshake with `key` that took `duration`. The new connection's silence counts from one
+    /// such round trip later.
+    pub(crate) fn record_handshake(&self, key: &PublicKey, duration: Duration) {
+        let mut state = self.state.lock();
+        let tick = state.tick + duration.as_millis() as u64 / HEARTBEAT_MS;
+        if let Some(peer) = state.peers.get_mut(key) {
+            peer.received_tick = Some(tick);
+        }
+    }
+
     pub(crate) fn get_key_round_trip(&self, key: &PublicKey) -> Option<Duration> {
         self.state.lock().peers.get(key)?.clock.get_round_trip()
     }
@@ -371,7 +382,8 @@ impl ConsensusStatus {
             }
         }
         let silent_peers = state.peers.iter().filter(|(_, peer)| {
-            (state.tick - peer.received_tick.unwrap_or(0)).is_multiple_of(RECONNECT_TICKS)
+            let silent_ticks = tick.saturating_sub(peer.received_tick.unwrap_or(0));
+            silent_ticks > 0 && silent_ticks.is_multiple_of(RECONNECT_TICKS)
         });
         silent_peers.map(|(key, _)| key.clone()).collect()
     }

@@ -14,6 +14,7 @@ use meterchain_transport::{
 
 use crate::layered_context::{ContextLayer, LayeredContext};
 use crate::limited_blob::LimitedBlob;
+use crate::mesh::CONNECT_TIMEOUT;
 
 const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_BIND_ATTEMPTS: u32 = 8;
@@ -31,6 +32,7 @@ pub struct SteadyLayer {
     origin: (SystemTime, Instant),
     storage_directory: Arc<Path>,
     probe_reply: Option<(SocketAddr, ProbeReply)>,
+    is_mesh_dialer: bool,
 }
 
 impl<E: Clock> SteadyContext<E> {
@@ -41,6 +43,7 @@ impl<E: Clock> SteadyContext<E> {
             origin: (inner.current(), Instant::now()),
             storage_directory: storage_directory.into(),
             probe_reply: None,
+            is_mesh_dialer: false,
         };
         Self { inner, layer }
     }
@@ -55,6 +58,13 @@ impl<E: Clock> SteadyContext<E> {
 
 impl ContextLayer for SteadyLayer {
     type Blob<B: Blob> = LimitedBlob<B>;
+
+    fn create_child(&self, label: &'static str) -> Self {
+        Self {
+            is_mesh_dialer: label == "dialer",
+            ..self.clone()
+        }
+    }
 
     fn read_clock(&self, _inner: &impl Clock) -> SystemTime {
         self.origin.0 + self.origin.1.elapsed()
@@ -130,10 +140,13 @@ impl<E: Clock> Network for SteadyContext<E> {
         Err(Error::BindFailed)
     }
 
+    /// The mesh refuses a peer's connection while it dials that peer, so a host that is down must not
+    /// take the whole timeout of the dial.
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
-        dial_socket(socket)
-            .await
-            .map(limit_connection)
-            .map_err(|_| Error::ConnectionFailed)
+        tokio::select! {
+            biased;
+            result = dial_socket(socket) => result.map(limit_connection).map_err(|_| Error::ConnectionFailed),
+            () = self.sleep(CONNECT_TIMEOUT), if self.layer.is_mesh_dialer => Err(Error::Timeout),
+        }
     }
 }

@@ -10,8 +10,9 @@ use crate::wire::{Round, StreamPosition};
 
 /// Streams are kept for this many views on either side of the current one.
 pub(crate) const VIEW_WINDOW: u64 = 16;
-/// A node that is more blocks behind a stream ignores it and fetches final blocks instead.
-const HEIGHT_WINDOW: u64 = 8;
+/// A node that is more blocks behind a stream ignores it and fetches final blocks instead. It exceeds
+/// the blocks that pass while a distant node fetches a range, or that node would never catch up.
+const HEIGHT_WINDOW: u64 = 16;
 
 #[derive(Clone)]
 pub(crate) struct Progress {

@@ -14,12 +14,13 @@ use crate::checker::Checker;
 use crate::machine::{Conditions, MESH_PORT, Machine};
 use crate::runtime::{ProcessContext, SimulatedNetwork, WakeQueue};
 
-/// Returns whether a message arrives within 5 s of simulated time after the second producer starts.
+/// Returns whether a message arrives within `timeout_s` of simulated time after the second producer starts.
 fn is_connection_established(
     epoch: &EpochConfig,
     seed: u64,
     has_peer_address: [bool; 2],
     round_trip: Duration,
+    timeout_s: u64,
 ) -> bool {
     deterministic::Runner::seeded(seed).start(|context| async move {
         let (wake_queue, network) = (
@@ -63,7 +64,7 @@ fn is_connection_established(
         let first = start_mesh(0);
         context.sleep(Duration::from_millis(seed * seed * 7)).await;
         let mut second = start_mesh(1);
-        for _ in 0..10 {
+        for _ in 0..2 * timeout_s {
             first.sender.send(
                 Channel::Blocks,
                 &[parse_name("p1")],
@@ -87,7 +88,23 @@ fn producers_connect_at_any_latency_whichever_side_has_the_address() {
         for has_peer_address in [[true, true], [true, false], [false, true]] {
             for seed in 0..20 {
                 assert!(
-                    is_connection_established(epoch, seed, has_peer_address, round_trip),
+                    is_connection_established(epoch, seed, has_peer_address, round_trip, 5),
+                    "seed {seed}, round_trip {round_trip:?}, has_peer_address {has_peer_address:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn producers_connect_over_round_trips_of_seconds() {
+    let checker = Checker::new(&Scenario::new(0, 2, 0).create_genesis());
+    let epoch = &checker.get_head().epoch;
+    for round_trip in [700, 1_200, 1_800].map(Duration::from_millis) {
+        for has_peer_address in [[true, true], [true, false], [false, true]] {
+            for seed in 0..20 {
+                assert!(
+                    is_connection_established(epoch, seed, has_peer_address, round_trip, 40),
                     "seed {seed}, round_trip {round_trip:?}, has_peer_address {has_peer_address:?}"
                 );
             }

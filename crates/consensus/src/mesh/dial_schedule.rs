@@ -5,13 +5,16 @@
 //! So the producer with the higher key suspends its dials periodically. It cannot stop for good,
 //! because the other side may lack its address.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::authenticated::lookup::Oracle;
 use commonware_p2p::{Address, AddressableManager, AddressableTrackedPeers};
 use commonware_runtime::Clock;
 use commonware_utils::ordered::Map;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::network_config::UNKNOWN_SOCKET;
@@ -19,6 +22,40 @@ use super::network_config::UNKNOWN_SOCKET;
 const DIAL_PERIOD: Duration = Duration::from_secs(1);
 /// Five round trips suffice for the peer to connect, so this covers round trips of 400 ms.
 const SUSPENSION_PERIOD: Duration = Duration::from_secs(2);
+/// The round trips for which the dials to a more distant peer are suspended after a refusal. A dial
+/// that has already started takes two of them.
+const SUSPENSION_ROUND_TRIPS: u32 = 7;
+
+/// Each peer's last refusal of a handshake. Clones share them.
+#[derive(Clone, Default)]
+pub(super) struct Refusals(Arc<Mutex<BTreeMap<PublicKey, Refusal>>>);
+
+struct Refusal {
+    round_trip: Duration,
+    suspension_end_time: SystemTime,
+}
+
+impl Refusals {
+    /// One late refusal suspends nothing, because it can stem from a peer that was paused.
+    pub fn record_refusal(&self, peer: PublicKey, round_trip: Duration, now: SystemTime) {
+        let mut refusals = self.0.lock();
+        let previous_round_trip = refusals.get(&peer).map(|refusal| refusal.round_trip);
+        let min_round_trip = round_trip.min(previous_round_trip.unwrap_or_default());
+        let suspension = match 5 * min_round_trip > SUSPENSION_PERIOD {
+            true => SUSPENSION_ROUND_TRIPS * min_round_trip,
+            false => Duration::ZERO,
+        };
+        let refusal = Refusal {
+            round_trip,
+            suspension_end_time: now + suspension,
+        };
+        refusals.insert(peer, refusal);
+    }
+
+    fn is_suspended(&self, peer: &PublicKey, now: SystemTime) -> bool {
+        (self.0.lock().get(peer)).is_some_and(|refusal| now < refusal.suspension_end_time)
+    }
+}
 
 /// The other producers of the current epoch, with their configured addresses.
 pub(super) type PeerSet = Vec<(PublicKey, Option<Address>)>;
@@ -28,14 +65,16 @@ pub(super) async fn schedule_dials(
     clock: impl Clock,
     mut oracle: Oracle<PublicKey>,
     local_key: PublicKey,
+    refusals: Refusals,
     mut peer_sets: watch::Receiver<PeerSet>,
 ) {
     let mut is_suspended = false;
     for set_index in 0.. {
         let (mut dialled_peers, mut inbound_peers) = (Vec::new(), Vec::new());
         for (key, address) in peer_sets.borrow_and_update().iter().cloned() {
+            let is_peer_suspended = is_suspended || refusals.is_suspended(&key, clock.current());
             match address {
-                Some(address) if !is_suspended || local_key < key => {
+                Some(address) if !is_peer_suspended || local_key < key => {
                     dialled_peers.push((key, address))
                 }
                 // A changed address would close the peer's connection.

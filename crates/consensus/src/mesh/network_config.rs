@@ -2,23 +2,28 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_cryptography::ChaCha20Poly1305;
 use commonware_cryptography::ed25519::PrivateKey;
 use commonware_p2p::authenticated::lookup;
 use commonware_p2p::{Address, Ingress};
-use commonware_runtime::Quota;
+use commonware_runtime::{Clock, Quota};
 use commonware_stream::SakeCups;
 use commonware_utils::{Hostname, NZU32, NZUsize};
 use meterchain_transport::create_handshake;
 use meterchain_types::Name;
 
+use super::dial_schedule::Refusals;
+use super::timed_handshake::TimedHandshake;
 use crate::scheme::get_private_key;
-use crate::{ConsensusConfig, ConsensusError};
+use crate::{ConsensusConfig, ConsensusError, ConsensusStatus};
 
 /// The largest message that [`MeshSender::send`](super::MeshSender::send) accepts.
 pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
+/// Limits the TCP connect of a dial, which takes one round trip.
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The largest producer set. Each channel's mailbox holds this many bursts.
 const MAX_PEERS: usize = 128;
 /// Stands in where the network requires an address that it neither dials nor checks.
@@ -26,10 +31,18 @@ pub(super) const UNKNOWN_SOCKET: SocketAddr =
     SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
 pub(super) fn create_network_config(
+    clock: impl Clock,
     config: &ConsensusConfig,
-) -> lookup::Config<SakeCups<PrivateKey, ChaCha20Poly1305>> {
+    status: ConsensusStatus,
+    refusals: Refusals,
+) -> lookup::Config<TimedHandshake<SakeCups<PrivateKey, ChaCha20Poly1305>>> {
     lookup::Config {
-        handshake: create_handshake(get_private_key(&config.keys)),
+        handshake: TimedHandshake {
+            inner: create_handshake(get_private_key(&config.keys)),
+            read_clock: Arc::new(move || clock.current()),
+            status,
+            refusals,
+        },
         namespace: [b"meterchain/mesh/v1".as_slice(), &config.chain_id.0].concat(),
         listen: config.listen_address,
         allow_private_ips: true,
@@ -40,8 +53,9 @@ pub(super) fn create_network_config(
         max_peers_per_set: NZUsize!(MAX_PEERS),
         mailbox_size: NZUsize!(512),
         send_batch_size: NZUsize!(16),
-        handshake_timeout: Duration::from_secs(3),
-        dial_timeout: Duration::from_secs(3),
+        // Each side needs up to two round trips.
+        handshake_timeout: 2 * CONNECT_TIMEOUT,
+        dial_timeout: 2 * CONNECT_TIMEOUT,
         peer_connection_cooldown: Duration::from_millis(200),
         max_concurrent_handshakes: NZU32!(512),
         // All producers of a devnet share one address.

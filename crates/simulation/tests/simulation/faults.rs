@@ -387,11 +387,20 @@ fn minority_of_wrong_clocks_leaves_block_time_alone_while_others_are_absent() {
     assert_reached(&run_checked(&scenario), "chain.final_blocks", 10);
 }
 
+/// Any change of a timer changes which messages a seed loses, and 3 seeds in 8 decline 3 turns.
 #[test]
 fn message_loss_of_28_s_makes_a_producer_decline_turns() {
-    let mut scenario = Scenario::new(1, 4, 30_000);
-    scenario.add_fault(2_000, 28_000, [0], Fault::MessageLoss { percent: 15 });
-    assert_reached(&run_checked(&scenario), "node.declined_turns", 3);
+    let count_declined_turns = |seed| {
+        let mut scenario = Scenario::new(seed, 4, 30_000);
+        scenario.add_fault(2_000, 28_000, [0], Fault::MessageLoss { percent: 15 });
+        run_checked(&scenario).get_count("node.declined_turns")
+    };
+    let counts: Vec<_> = (1..=40_u64)
+        .into_par_iter()
+        .map(count_declined_turns)
+        .collect();
+    let seed_count = counts.iter().filter(|count| **count >= 3).count();
+    assert!(seed_count >= 8, "{counts:?}");
 }
 
 /// Any change of a timer changes a seed's random delays, and a third of the seeds discard under 2 drafts.

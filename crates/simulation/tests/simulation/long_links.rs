@@ -162,3 +162,25 @@ fn calls_of_a_delayed_producer_reach_a_block_whichever_leader_is_down() {
         "maximum latencies by dead_index: {latencies_ms:?}"
     );
 }
+
+/// The voters count a leader as unreachable while they have no connection to it, and a producer
+/// requests blocks until it has caught up with their streams.
+#[test]
+fn distant_producer_regains_its_connections_and_the_streams_after_a_pause() {
+    let run_pause = |index: usize, duration_ms| {
+        let mut scenario = Scenario::new(1, 4, duration_ms);
+        let delay_ms = 1_800;
+        scenario.add_fault(2_500, duration_ms, [index], Fault::FixedDelay { delay_ms });
+        scenario.add_fault(0, duration_ms, 0..4, Fault::BlockedDatagrams);
+        scenario.add_fault(6_000, 5_000, [index], Fault::Pause);
+        let report = run_checked(&scenario);
+        ["skipped_turn.unreachable", "node.block_requests"].map(|name| report.get_count(name))
+    };
+    (0..4).into_par_iter().for_each(|index| {
+        let counts = [50_000, 70_000].map(|duration_ms| run_pause(index, duration_ms));
+        assert!(
+            counts[0][0] > 0 && counts[0] == counts[1],
+            "index={index}, counts={counts:?}"
+        );
+    });
+}

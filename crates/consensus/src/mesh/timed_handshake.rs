@@ -1,0 +1,79 @@
+//! Reports the outcome and the duration of each handshake, which takes about one round trip.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_runtime::{Clock, Sink, Stream};
+use commonware_stream::Upgrader;
+use rand::CryptoRng;
+
+use super::dial_schedule::Refusals;
+use crate::ConsensusStatus;
+
+#[derive(Clone)]
+pub(super) struct TimedHandshake<U> {
+    pub inner: U,
+    pub read_clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
+    pub status: ConsensusStatus,
+    pub refusals: Refusals,
+}
+
+impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for TimedHandshake<U> {
+    const MAX_SIZE: u32 = U::MAX_SIZE;
+
+    type PublicKey = PublicKey;
+    type Error = U::Error;
+    type Sender<I: Stream, O: Sink> = U::Sender<I, O>;
+    type Receiver<I: Stream, O: Sink> = U::Receiver<I, O>;
+
+    fn public_key(&self) -> PublicKey {
+        self.inner.public_key()
+    }
+
+    /// A handshake that times out is dropped, so it is no refusal.
+    async fn dial<C: Clock + CryptoRng, I: Stream, O: Sink>(
+        self,
+        context: C,
+        namespace: &[u8],
+        max_bytes: u32,
+        peer: PublicKey,
+        stream: I,
+        sink: O,
+    ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), U::Error> {
+        let start_time = context.current();
+        let dialing = (self.inner).dial(context, namespace, max_bytes, peer.clone(), stream, sink);
+        let result = dialing.await;
+        let now = (self.read_clock)();
+        let duration = now.duration_since(start_time).unwrap_or_default();
+        match result {
+            Ok(_) => self.status.record_handshake(&peer, duration),
+            Err(_) => self.refusals.record_refusal(peer, duration, now),
+        }
+        result
+    }
+
+    async fn listen<C, I, O, B, F>(
+        self,
+        context: C,
+        namespace: &[u8],
+        max_bytes: u32,
+        bouncer: B,
+        stream: I,
+        sink: O,
+    ) -> Result<(PublicKey, Self::Sender<I, O>, Self::Receiver<I, O>), U::Error>
+    where
+        C: Clock + CryptoRng,
+        I: Stream,
+        O: Sink,
+        B: FnOnce(PublicKey) -> F + Send,
+        F: Future<Output = bool> + Send,
+    {
+        let start_time = context.current();
+        let listening = (self.inner).listen(context, namespace, max_bytes, bouncer, stream, sink);
+        let connection = listening.await?;
+        let duration = (self.read_clock)().duration_since(start_time);
+        (self.status).record_handshake(&connection.0, duration.unwrap_or_default());
+        Ok(connection)
+    }
+}
