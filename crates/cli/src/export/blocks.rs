@@ -158,21 +158,56 @@ impl BlockSelection {
         network: &Network,
         spool: &mut Spool,
     ) -> anyhow::Result<(Range<u64>, Value)> {
-        let download_last_id =
-            |heights: &Range<u64>| download_block_id(network, heights.end.saturating_sub(1));
         if let Some((heights, last_id)) = spool.get_position::<(Range<u64>, Value)>()? {
-            if download_last_id(&heights).await? == last_id {
-                return Ok((heights, last_id));
+            if let Some(position) = self.resume_range(network, spool, heights, last_id).await? {
+                return Ok(position);
             }
-            tracing::warn!("a recovery has abandoned blocks of this export, so it starts again");
             spool.clear_rows()?;
         }
         let heights = self.resolve_heights(network).await?;
         let last_id = match heights.is_empty() {
             true => Value::Null,
-            false => download_last_id(&heights).await?,
+            false => download_block_id(network, heights.end - 1).await?,
         };
         Ok((heights, last_id))
+    }
+
+    /// Moves the bounds that depend on the current time, so that the file equals that of a new
+    /// export. Returns the new position, or `None` if no saved row is usable.
+    async fn resume_range(
+        &self,
+        network: &Network,
+        spool: &mut Spool,
+        saved_heights: Range<u64>,
+        saved_id: Value,
+    ) -> anyhow::Result<Option<(Range<u64>, Value)>> {
+        let is_age = |time| matches!(time, Some(PastTime::Age { .. }));
+        let has_fixed_end = self.to_height.is_some() || self.to.is_some() && !is_age(self.to);
+        let mut heights = saved_heights.clone();
+        if is_age(self.from) {
+            let current = self.resolve_heights(network).await?;
+            if current.start >= heights.start {
+                return Ok(None);
+            }
+            spool.skip_leading_rows(|row| row[0].as_u64() < Some(current.start))?;
+            heights.end = heights.end.max(current.end);
+        } else if !has_fixed_end {
+            // The nodes may have pruned the saved blocks since.
+            let end_slot = resolve_range(network, [None, self.to])?[1];
+            let status = wait_for_range_end(network, end_slot).await?;
+            let end_height = status.final_height + 1;
+            heights.end = heights.end.max(match end_slot {
+                Some(slot) => find_height(network, heights.end..end_height, slot).await?,
+                None => end_height,
+            });
+        }
+        // In this order, a recovery between the two requests fails a later check.
+        let last_id = download_block_id(network, heights.end - 1).await?;
+        if download_block_id(network, saved_heights.end - 1).await? != saved_id {
+            tracing::warn!("a recovery has abandoned blocks of this export, so it starts again");
+            return Ok(None);
+        }
+        Ok(Some((heights, last_id)))
     }
 
     /// Returns the receipts and the header of one block, or with a topic the receipts of `heights` that have it.
@@ -274,6 +309,12 @@ impl BlockSelection {
     }
 
     async fn resolve_heights(&self, network: &Network) -> anyhow::Result<Range<u64>> {
+        if let Some((from_height, to_height)) = self.from_height.zip(self.to_height) {
+            ensure!(
+                from_height <= to_height,
+                "the range starts at height {from_height}, after its end at height {to_height}"
+            );
+        }
         let [start_slot, end_slot] = resolve_range(network, [self.from, self.to])?;
         let status = match self.to_height {
             Some(_) => network.select_node().await?,

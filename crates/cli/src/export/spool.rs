@@ -49,6 +49,8 @@ pub struct Spool {
     rows: File,
     progress: Progress,
     unsaved_rows: Vec<u8>,
+    /// The number of saved rows that precede the range of this run.
+    skipped_row_count: usize,
     saved_at: Instant,
     reported_at: Instant,
 }
@@ -93,6 +95,7 @@ impl Spool {
             rows,
             progress,
             unsaved_rows: Vec::new(),
+            skipped_row_count: 0,
             saved_at: Instant::now(),
             reported_at: Instant::now(),
         })
@@ -118,8 +121,25 @@ impl Spool {
             ..Progress::default()
         };
         self.unsaved_rows.clear();
+        self.skipped_row_count = 0;
         self.store_progress()?;
         Ok(self.rows.set_len(0)?)
+    }
+
+    /// Makes [`Self::read_rows`] start at the first saved row for which `is_skipped` is false.
+    pub fn skip_leading_rows(
+        &mut self,
+        is_skipped: impl Fn(&[Value]) -> bool,
+    ) -> anyhow::Result<()> {
+        let mut row_count = 0;
+        for row in self.read_rows()? {
+            if !is_skipped(&row?) {
+                break;
+            }
+            row_count += 1;
+        }
+        self.skipped_row_count += row_count;
+        Ok(())
     }
 
     /// Adds `rows`, after which the download continues at `position`.
@@ -167,7 +187,8 @@ impl Spool {
     ) -> anyhow::Result<impl Iterator<Item = serde_json::Result<Vec<Value>>>> {
         let file = File::open(self.directory.join("rows"))?.take(self.progress.byte_count);
         let reader = BufReader::new(zstd::Decoder::new(file)?);
-        Ok(serde_json::Deserializer::from_reader(reader).into_iter())
+        let rows = serde_json::Deserializer::from_reader(reader).into_iter();
+        Ok(rows.skip(self.skipped_row_count))
     }
 
     pub fn remove(self) -> std::io::Result<()> {

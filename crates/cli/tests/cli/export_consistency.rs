@@ -7,7 +7,7 @@ use serde_json::json;
 
 use crate::export::{read_csv, recover_at_height_2};
 use crate::intercepted_requests::{Reply, run_intercepted};
-use crate::support::TestDevnet;
+use crate::support::{TestDevnet, Workspace};
 use crate::upgrade_checks::{deploy_source, fill_rows, start_contract_devnet};
 
 #[test]
@@ -26,6 +26,66 @@ fn range_that_cannot_be_meant_is_refused() {
                 .expect_failure(expected);
         }
     }
+}
+
+#[test]
+fn first_height_after_the_last_is_refused() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.wait_for_height("p0", 2);
+    let export = "export receipts --output rows.csv --devnet net --from-height 2 --to-height";
+    (devnet.run_command(&format!("{export} 1"))).expect_failure("after its end");
+    devnet.run_json(&format!("{export} 2"));
+}
+
+/// Runs an export that saves all its rows, and then fails to create `name`.
+fn interrupt_after_last_block(devnet: &TestDevnet, command: &str, name: &str) {
+    std::os::unix::fs::symlink("absent/rows.csv", devnet.get_path(name)).unwrap();
+    devnet.run_command(command).expect_failure(name);
+    std::fs::remove_file(devnet.get_path(name)).unwrap();
+}
+
+#[test]
+fn resumed_export_ends_at_the_current_time() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.open_packs("p0", 1);
+    for (index, range) in ["", "--from 1d", "--from-height 0 --to 0s"]
+        .iter()
+        .enumerate()
+    {
+        let name = format!("rows{index}.csv");
+        let export = format!("export receipts {range} --output {name} --devnet net");
+        interrupt_after_last_block(&devnet, &export, &name);
+        devnet.open_packs("p0", 1);
+        devnet.wait_for_height("p0", devnet.get_height("p0") + 2);
+        assert_eq!(devnet.run_json(&export)["row_count"], index + 2, "{range}");
+    }
+}
+
+#[test]
+fn resumed_export_omits_rows_that_have_become_older_than_its_age() {
+    let workspace = Workspace::new();
+    workspace.run_json("devnet backfill --dir net --producers 1 --accounts 20 --worker-threads 2 --blocks 1000 --transactions-per-block 1");
+    let devnet = TestDevnet::from_workspace(workspace);
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 1_001);
+    let get_slot = |height: u64| {
+        let block = devnet.get_json("p0", &format!("/v1/blocks/{height}?receipts=none"));
+        block["slot"].as_u64().unwrap()
+    };
+    let age_seconds = (get_slot(devnet.get_height("p0")) - get_slot(100)) / 2;
+    let export = format!(
+        "export receipts --action roll --from {age_seconds}s --output rows.csv --devnet net"
+    );
+    interrupt_after_last_block(&devnet, &export, "rows.csv");
+    devnet.wait_for_height("p0", devnet.get_height("p0") + 8);
+
+    let min_slot = get_slot(devnet.get_height("p0")) - 2 * age_seconds;
+    let resumed = devnet.run_command(&export).expect_success();
+    assert!(resumed.stderr.contains("resuming after"));
+    let rows = read_csv(&devnet, "rows.csv");
+    let heights = Vec::from_iter(rows[1..].iter().map(|row| row[0].parse::<u64>().unwrap()));
+    assert!(get_slot(heights[0]) >= min_slot, "{}", heights[0]);
+    assert_eq!(heights, Vec::from_iter(heights[0]..=1_000));
 }
 
 #[test]
