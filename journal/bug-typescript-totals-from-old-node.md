@@ -6,8 +6,8 @@
 **Cause.** The client took the answer of any node.
 
 **Fix.** A page whose rows lack `sponsored_us` counts as `history_unavailable`, so the client tries other nodes and then
-fails. For an empty page without `Meterchain-Slot`, the node's status decides, which
-[a proxy can defeat](bug-old-node-omits-sponsored.md).
+fails. For an empty page without `Meterchain-Slot`, the node's status decided, which
+[a proxy could defeat](bug-old-node-omits-sponsored.md).
 
 **Cost.** One status request for an empty page of release 0.3.0. Totals need an upgraded node.
 

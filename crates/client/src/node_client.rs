@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
-use crate::consistency::{ChainView, Consistency};
+use crate::consistency::{ChainView, Consistency, SLOT_HEADER};
 use crate::node_url::{NodeUrl, RequestUrl};
 use crate::{
     ATTEMPTS_PER_URL, ApiError, ClientError, HeaderPage, HeaderSummary, NodeStatus, Socket,
@@ -154,6 +154,18 @@ impl NodeClient {
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
         let request = self.http.get(self.request_url.join_path(path));
         self.parse_json(&self.send_request(request).await?)
+    }
+
+    /// Like [`Self::get_json`], and also returns whether the response has `Meterchain-Slot`.
+    pub(crate) async fn get_json_with_slot_flag<T: DeserializeOwned>(
+        &self,
+        path: &str,
+    ) -> Result<(T, bool), ClientError> {
+        let request = self.http.get(self.request_url.join_path(path));
+        let response = self.open_response(request.timeout(self.timeout)).await?;
+        let has_slot = response.headers().contains_key(SLOT_HEADER);
+        let body = (response.bytes().await).map_err(|error| self.create_transport_error(error))?;
+        Ok((self.parse_json(&body)?, has_slot))
     }
 
     /// Sends the JSON text `body` and returns the parsed response.

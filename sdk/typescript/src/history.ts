@@ -1,10 +1,10 @@
 /** The filters and totals of a history. */
 
 import { ApiError } from "./errors.js";
-import type { ActionTotal, NodeStatus } from "./models.js";
+import type { ActionTotal, BlockSummary, EpochInfo } from "./models.js";
 import type { NodeUrl } from "./node-url.js";
 import { formatTopic, type TopicValue } from "./topics.js";
-import { type ApiResponse, isUnsupported, type ReadOptions, type Transport, UNORDERED } from "./transport.js";
+import { type ApiRequest, isUnsupported, type ReadOptions, type Transport, UNORDERED } from "./transport.js";
 
 export interface HistoryFilter {
   /** Only blocks at or after this time. */
@@ -38,10 +38,24 @@ export async function requestHistoryPage<T extends Page>(
   { limit, cursor, ...filter }: HistoryFilter & PageOptions,
 ): Promise<T> {
   const query = { limit, cursor, ...createFilterQuery(filter) };
+  // With further requests in every attempt, a round-robin proxy could give each page to the same node.
+  const protocolVersions = new Map<number, number>();
   const options: ReadOptions<T> = {
     ...UNORDERED,
     getFirstHeight,
-    checkAnswer: (response, node) => checkTotalsRelease(transport, response, node),
+    async checkAnswer({ body, slot }, node) {
+      // Only releases after 0.3.0 send a slot, and 0.2.0 refuses a topic.
+      if (body instanceof ApiError || slot !== undefined || query.topic !== undefined) return;
+      if (body.totals?.length) {
+        // That release also counts a sponsored transaction as charged to its sender.
+        if (body.totals.every((total) => "sponsored_us" in total)) return;
+        throw createReleaseError(node);
+      }
+      const version =
+        protocolVersions.get(body.height) ?? (await requestProtocolVersion(transport, node, body.height));
+      protocolVersions.set(body.height, version);
+      if (version === AMBIGUOUS_PROTOCOL_VERSION) throw createReleaseError(node);
+    },
     needsNewNode: (filter.event ?? filter.topic) !== undefined,
   };
   try {
@@ -55,27 +69,30 @@ export async function requestHistoryPage<T extends Page>(
   }
 }
 
-/** Nodes without this protocol version count a sponsored transaction as charged to its sender. */
-const MIN_TOTALS_PROTOCOL_VERSION = 3;
+/**
+ * Release 0.2.0 omits the transactions that an account has sponsored, and its pages look like those of 0.3.0. Only
+ * this version allows both: version 1 has no sponsors, and that release applies no block of version 3.
+ */
+const AMBIGUOUS_PROTOCOL_VERSION = 2;
 
-/** Throws if `body` has the totals of a node before release 0.3.0. */
-async function checkTotalsRelease(
-  transport: Transport,
-  { body, slot }: ApiResponse<Page>,
-  node: NodeUrl,
-): Promise<void> {
-  if (body instanceof ApiError || !body.totals || slot !== undefined) return;
-  let isOldRelease = body.totals.some((total) => !("sponsored_us" in total));
-  // An empty page does not show its release, and such a node omits what a sponsor has paid.
-  if (body.totals.length === 0) {
-    const request = { path: "v1/status", waitMs: transport.retryTimeoutMs / 2 };
-    const status = (await transport.requestJson<NodeStatus>(node, request)).body;
-    if (status instanceof ApiError) throw status;
-    isOldRelease = status.max_protocol_version < MIN_TOTALS_PROTOCOL_VERSION;
-  }
-  if (!isOldRelease) return;
-  const message = `totals need release 0.3.0 or later, but ${node.href} runs an earlier one`;
-  throw new ApiError({ code: "history_unavailable", message, retryable: false, details: {} });
+/** Returns the protocol version of the block at `height`, which does not depend on the node that a proxy selects. */
+async function requestProtocolVersion(transport: Transport, node: NodeUrl, height: number): Promise<number> {
+  const requestBody = async <T>(request: ApiRequest) => {
+    const waitMs = transport.retryTimeoutMs / 2;
+    const { body } = await transport.requestJson<T>(node, { ...request, waitMs });
+    if (body instanceof ApiError) throw body;
+    return body;
+  };
+  const { epoch } = await requestBody<BlockSummary>({
+    path: `v1/blocks/${height}`,
+    query: { receipts: "none" },
+  });
+  return (await requestBody<EpochInfo>({ path: `v1/epochs/${epoch}` })).protocol_version;
+}
+
+function createReleaseError(node: NodeUrl): ApiError {
+  const message = `${node.href} may run release 0.2.0, which omits sponsored transactions; expected release 0.4.0, or 0.3.0 with protocol version 3`;
+  return new ApiError({ code: "history_unavailable", message, retryable: false, details: {} });
 }
 
 function createFilterQuery({ from, to, contract, action, event, topic }: HistoryFilter) {

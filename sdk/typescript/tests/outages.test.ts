@@ -234,29 +234,66 @@ describe("with a node of an earlier release", () => {
     ["a player's rows behind a proxy that takes the status from another node", [oldTotal], 3],
     ["a sponsor's empty page", [], 2],
   ])("totals skip release 0.2.0, given %s", async (_, totals, max_protocol_version) => {
-    const oldNode = new ScriptedNode({ fields: { totals, max_protocol_version } });
-    const newNode = new ScriptedNode({ fields: { totals: [newTotal], max_protocol_version: 3 } });
+    const oldNode = new ScriptedNode({ protocolVersion: 2, fields: { totals, max_protocol_version } });
+    const newNode = new ScriptedNode({
+      protocolVersion: 2,
+      fields: { totals: [newTotal], max_protocol_version: 3 },
+    });
     const readTotals = (nodes: ScriptedNode[]) => getOutcome(createClient(nodes).getAccountTotals("alice"));
     expect(await readTotals([oldNode, newNode])).toMatchObject({ totals: [newTotal] });
     expect(await readTotals([oldNode])).toMatchObject({ code: "history_unavailable" });
   });
 
-  test.fails(
-    "known issue: a sponsor's totals are empty behind a proxy with a node of release 0.2.0",
-    async () => {
-      const oldNode = new ScriptedNode({ fields: { totals: [], max_protocol_version: 2 } });
-      const newNode = new ScriptedNode({ fields: { totals: [newTotal], max_protocol_version: 3 } });
-      let requestCount = 0;
-      const fetch = (url: URL, init: RequestInit) =>
-        Promise.resolve((requestCount++ % 2 === 0 ? oldNode : newNode).createResponse(url, init));
-      const totals = createClient([oldNode], { fetch }).getAccountTotals("alice");
-      expect(await getOutcome(totals)).toMatchObject({ totals: [newTotal] });
+  test.each([2, 3, 4])(
+    "a sponsor's totals and history are complete behind a round-robin proxy of %i nodes, one of them upgraded",
+    async (nodeCount) => {
+      const oldNode = new ScriptedNode({
+        protocolVersion: 2,
+        fields: { totals: [], max_protocol_version: 2 },
+      });
+      const fields = {
+        totals: [newTotal],
+        transactions: [
+          { ...EXECUTED.receipt, sponsor: "alice", scaled_usage_after: "0", used_us_after: "0", events: [] },
+        ],
+        max_protocol_version: 4,
+      };
+      const newNode = new ScriptedNode({ protocolVersion: 2, headSlot: 100, fields });
+      const createProxyClient = () => {
+        let requestCount = 0;
+        const fetch = (url: URL, init: RequestInit) =>
+          Promise.resolve((requestCount++ % nodeCount === 1 ? newNode : oldNode).createResponse(url, init));
+        return createClient([oldNode], { fetch });
+      };
+      expect(await getOutcome(createProxyClient().getAccountTotals("alice"))).toMatchObject({
+        totals: [newTotal],
+      });
+      oldNode.fields = {};
+      newNode.fields = { transactions: fields.transactions };
+      expect(await getOutcome(createProxyClient().getAccountHistory("alice"))).toMatchObject({
+        transactions: [{ sponsor: "alice" }],
+      });
+    },
+  );
+
+  test.each([
+    [1, { transactions: [] }],
+    [2, { code: "history_unavailable" }],
+    [3, { transactions: [] }],
+  ])(
+    "a page without a slot at a block of protocol version %i gives %o",
+    async (protocol_version, expected) => {
+      // The chain has activated version 3 after the page's block.
+      const overrideBody = ({ pathname }: URL) =>
+        ({ "/v1/blocks/100": { epoch: 7 }, "/v1/epochs/7": { protocol_version } })[pathname];
+      const client = createClient([new ScriptedNode({ protocolVersion: 3, overrideBody })]);
+      expect(await getOutcome(client.getAccountHistory("alice"))).toMatchObject(expected);
     },
   );
 
   test("a history continues from a newer node's cursor", async () => {
     const overrideBody = (url: URL) =>
-      url.searchParams.get("cursor") === "7-2" ? undefined : createError("malformed");
+      (url.searchParams.get("cursor") ?? "7-2") === "7-2" ? undefined : createError("malformed");
     const client = createClient([new ScriptedNode({ overrideBody })]);
     const page = client.getAccountHistory("alice", { cursor: `7-2-90-95-${"a".repeat(64)}` });
     expect(await getOutcome(page)).toMatchObject({ height: 90 });

@@ -88,7 +88,7 @@ export class ScriptedNode {
     });
   }
 
-  #createBody({ pathname }: URL, init: RequestInit): object {
+  #createBody({ pathname, searchParams }: URL, init: RequestInit): object {
     const { height, versions } = this;
     if (pathname === "/v1/transactions") {
       this.submissions.push(...(JSON.parse(init.body as string) as { transactions: string[] }).transactions);
@@ -107,6 +107,8 @@ export class ScriptedNode {
         this.results.get(pathname.split("/")[3]) ??
         (this.result === REFUSED ? { status: "unknown" } : this.result)
       );
+    if (pathname === `/v1/blocks/${height}` && searchParams.get("receipts") === "none")
+      return { height, epoch: this.epoch };
     if (pathname.startsWith("/v1/blocks/")) return { height: ++this.height, transactions: [] };
     if (pathname.endsWith("/abi"))
       return versions.findLast((version) => version.activation_slot <= height)?.abi ?? {};

@@ -105,6 +105,30 @@ fn totals_do_not_come_from_a_proxy_with_a_node_that_omits_sponsored_transactions
 }
 
 #[test]
+fn page_without_a_slot_is_refused_in_protocol_version_2() {
+    for version in [2, 3] {
+        let options = format!("--producers 1 --accounts 1 --protocol-version {version}");
+        let devnet = TestDevnet::start(&options);
+        for command in [
+            "account history player0",
+            "account history player0 --totals",
+        ] {
+            // A proxy passes only the page's request to a node that sends no slot.
+            let completion = run_intercepted(&devnet, command, |path| {
+                match path.starts_with("/v1/accounts/player0/") {
+                    true => Reply::Json(devnet.get_json("p0", path)),
+                    false => Reply::Forward(devnet.get_url("p0")),
+                }
+            });
+            match version {
+                2 => completion.expect_failure("may run release 0.2.0"),
+                _ => completion.expect_success(),
+            };
+        }
+    }
+}
+
+#[test]
 fn secret_key_in_place_of_its_file_is_not_printed() {
     let devnet = TestDevnet::start("--producers 1 --accounts 1");
     let secret = "5e".repeat(32);
