@@ -10,5 +10,5 @@ the sign-up stops before its request. [Other failures](bug-call-sent-without-bac
 
 **Cost.** A page sends no calls while its disk or quota is full, including the revocation of a session key.
 
-**Test.** `web/tests/tabs.test.ts`, "a call is not sent while…", and `web/tests/guest.test.ts`, "no account is created
+**Test.** `web/tests/tabs.test.ts`, "a call is not sent if…", and `web/tests/guest.test.ts`, "no account is created
 until…".

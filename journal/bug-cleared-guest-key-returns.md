@@ -8,6 +8,15 @@ from IndexedDB. **Remove the key** and clearing the site's data remove both copi
 **Cause.** A crash before the first write of `localStorage` to the disk leaves the same state, and then the backup is the
 only copy of the key.
 
-**Attempt.** The public key in `localStorage` marks a removal, but `clear()` deletes that entry too.
+**Attempts.** Each would delete the only copy of a key, or miss the `clear()`:
+
+- The public key in `localStorage` marks a removal, but `clear()` deletes that entry too.
+- A marker in `sessionStorage` survives `clear()`. It also survived 3 of 3 kills of Chromium's storage process, which
+  emptied `localStorage`.
+- An old key could count as being on disk. But Chromium discards `localStorage` when it starts on a full disk, and
+  keeps IndexedDB.
+- A `storage` event without a key does identify `clear()`, but only in another open page.
+
+So a later load cannot tell `clear()` from a loss, and keeps the key.
 
 **Test.** The known issue in `web/tests/guest.test.ts`.

@@ -1,4 +1,4 @@
-# A collected call is reported again if its tab closes before the removal is recorded
+# A collected call is reported again if the browser crashes before the removal is recorded
 
 Status: open.
 
@@ -10,12 +10,12 @@ browser had the same effect. Nothing executes twice, but submitting that error's
 because a reload during that wait paid twice. The end of a page aborts its queued IndexedDB transactions, so the backup
 and the claim stay.
 
-**Partial fix.** A marker in `sessionStorage` lasts until both writes have ended, and the tab's next page repeats them.
-After that, 0 of 15 reloads failed, 6 of them with syncs of 100 ms. A closed tab or a killed browser loses the marker.
+**Partial fix.** A [marker in `localStorage`](bug-old-tab-leaves-backup.md) lasts until both writes have ended, and the
+next page of any tab repeats them. A killed browser can lose the marker, and then has the state of a call whose
+outcome nobody has seen.
 
-**Failed attempt.** Repeating only the backup's removal still failed in the first trial, because the claim stayed.
+**Failed attempts.** Repeating only the backup's removal still failed in the first trial, because the claim stayed. A
+marker in `sessionStorage` covered reloads (0 of 15 failed), but not a closed tab.
 
-**Not tried.** A marker in `localStorage` should cover a closed tab too, but not a kill.
-
-**Test.** `web/tests/tabs.test.ts`, "a collected call is not pending again after a reload…" and "known issue: a
-collected call is pending again…".
+**Test.** `web/tests/tabs.test.ts`, "a collected call is not pending again…" and "known issue: a collected call is
+pending again…".

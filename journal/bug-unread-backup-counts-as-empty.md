@@ -11,6 +11,6 @@ A tester of this fix then blocked one tab's calls with another's `alert()`, whic
 transactions now end without their page.
 
 **Cost.** The game's start and each call wait for as long as IndexedDB does. A tab that stops while it creates a
-database, or within a transaction of the game's keys, still holds up the others until it continues. A browser that denies IndexedDB, or aborts a write, still works without that backup.
+database, or within a transaction of the game's keys, still holds up the others until it continues. A browser that denies IndexedDB still works without that backup.
 
 **Test.** `web/tests/tabs.test.ts`, "a call after a crash waits for the backup…" and "a dialog after…".

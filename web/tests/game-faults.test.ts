@@ -181,7 +181,7 @@ describe.each(BROWSER_NAMES)("in %s", (browserName) => {
     await expect.poll(() => proxy.paths.some((path) => path.endsWith("/v1/transactions"))).toBe(true);
     await page.evaluate(() => {
       for (const key of Object.keys(localStorage))
-        if (/^meterchain\/(pending|call)\//.test(key)) localStorage.removeItem(key);
+        if (/^meterchain\/(pending|call|backup)\//.test(key)) localStorage.removeItem(key);
     });
     await page.reload();
     await page.getByText("Your pack is pending").waitFor();

@@ -87,7 +87,7 @@ test("a player opens packs and a chest with a session key, without WebCrypto", a
 
   await clickButton(page, "End session");
   await expect.poll(async () => (await client.getAccount("player1")).keys).toHaveLength(1);
-  expect(await page.evaluate(() => localStorage.length)).toBe(0);
+  await expect.poll(() => page.evaluate(() => localStorage.length)).toBe(0);
 });
 
 async function findFreePorts(count: number): Promise<number[]> {

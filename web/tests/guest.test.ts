@@ -8,6 +8,7 @@ import { beforeAll, expect, test } from "vitest";
 import { BINARY, Devnet } from "../../sdk/typescript/tests/devnet.js";
 import {
   clickButton,
+  createOpenFailureScript,
   expectText,
   getButton,
   getField,
@@ -334,4 +335,31 @@ test("no account is created until the backup of its key is written", async () =>
   await page.evaluate("void (IDBObjectStore.prototype.put = originalPut)");
   await clickButton(page, "Create an account and play");
   await getField(page, "Player").waitFor();
+});
+
+test("a new account does not overwrite a backup that was unreadable when the page loaded", async () => {
+  const { page, name } = await startGuest();
+  await page.addInitScript(createOpenFailureScript("meterchain-guest-keys"));
+  await reloadWithStorage(page, {});
+  const result = page.getByRole("alert").or(getField(page, "Player")).first();
+  await clickButton(page, "Create an account and play");
+  expect(await result.innerText()).toContain("cannot save the account's key");
+  await page.evaluate("void (IDBFactory.prototype.open = originalOpen)");
+  await clickButton(page, "Create an account and play");
+  await clickButton(page, `Continue as ${name}`);
+  await expectText(getField(page, "Items")).toBe("5");
+});
+
+test("a loaded key replaces one that only the backup has only after a confirmation", async () => {
+  const [{ page, name }, other] = [await startGuest(), await startGuest()];
+  await clickButton(page, "End session");
+  await page.getByLabel("Saved key").fill((await saveKey(other.page)).buffer.toString());
+  await page.evaluate(() => localStorage.clear());
+  const question = page
+    .waitForEvent("dialog")
+    .then((dialog) => dialog.dismiss().then(() => dialog.message()));
+  await clickButton(page, "Load the key");
+  expect(await question).toContain(`This replaces the key of ${name}`);
+  await clickButton(page, `Continue as ${name}`);
+  await expectText(getField(page, "Player")).toBe(name);
 });

@@ -85,7 +85,7 @@ test("a new player signs up in one click, plays, and returns to the same account
   page.once("dialog", (dialog) => void dialog.accept());
   await clickButton(page, "Remove the key");
   await getButton(page, SIGN_UP_LABEL).waitFor();
-  expect(await page.evaluate(() => localStorage.length)).toBe(0);
+  await expect.poll(() => page.evaluate(() => localStorage.length)).toBe(0);
 });
 
 test("the steps in docs/guide/explorer.md start a service", async () => {

@@ -5,7 +5,16 @@ import { beforeAll, expect, test } from "vitest";
 
 import { raceTimeout } from "../../sdk/typescript/src/timers.js";
 import { Devnet } from "../../sdk/typescript/tests/devnet.js";
-import { clickButton, getButton, getField, launchBrowser, openPage, openTab, signIn } from "./browser.js";
+import {
+  clickButton,
+  createOpenFailureScript,
+  getButton,
+  getField,
+  launchBrowser,
+  openPage,
+  openTab,
+  signIn,
+} from "./browser.js";
 import { FaultProxy } from "./proxy.js";
 
 let devnet: Devnet;
@@ -145,36 +154,115 @@ test.each(["getAll", "put"])(
   },
 );
 
-/** Calls an action while IndexedDB aborts each write of a record with `field`. Returns what was sent and stored. */
-async function callWithAbortedWrites(field: string): Promise<unknown> {
+/** Runs `setup`, and then calls an action. Returns what was sent and stored. */
+async function callWithFault(setup: string): Promise<unknown> {
   const proxy = await FaultProxy.start(devnet.getUrl());
   const page = await openPage(browser, `${proxy.url}/explorer`);
   const script = `(async () => {
     const { Client } = await import("/client.js");
-    const { put } = IDBObjectStore.prototype;
-    IDBObjectStore.prototype.put = function (record) {
-      const request = put.call(this, record);
-      // A duplicate key aborts the transaction asynchronously, as an exceeded quota does.
-      return "${field}" in record ? this.add(record) : request;
-    };
-    IDBTransaction.prototype.commit = () => {};
-    const client = new Client(location.origin, { retryTimeoutMs: 60000 });
+    // A slow machine must not end the time in which only this tab may send the call.
+    const now = performance.now();
+    performance.now = () => now;
+    ${setup};
+    const client = new Client(location.origin, { retryTimeoutMs: 60000, WebSocket: null });
     const [arcade, player] = [await client.loadContract("arcade"), await client.getDevnetSigner("player1")];
     const { code } = await arcade.callAction(player, "roll", {}).catch((error) => error);
-    return { code, storedCount: localStorage.length };
+    return { code, storedCount: Object.keys(localStorage).filter((key) => !key.includes("/backup/")).length };
   })()`;
   const result = await page.evaluate<object>(script);
   return { ...result, isSent: proxy.paths.some((path) => path.includes("/v1/transactions")) };
 }
 
-const STORAGE_FAILURE = { code: "storage_failed", storedCount: 0, isSent: false };
+/** Makes IndexedDB abort each write of a `record` for which the expression `condition` is true. */
+function createAbortScript(condition: string): string {
+  return `const { put } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.put = function (record) {
+      const request = put.call(this, record);
+      // A duplicate key aborts the transaction asynchronously, as an exceeded quota does.
+      return ${condition} ? this.add(record) : request;
+    };
+    IDBTransaction.prototype.commit = () => {};`;
+}
 
-test("a call is not sent while IndexedDB aborts every write", async () => {
-  expect(await callWithAbortedWrites("id")).toEqual(STORAGE_FAILURE);
+test.each([
+  ["IndexedDB aborts every write", createAbortScript("true")],
+  ["only the write of its backup fails", createAbortScript('"callId" in record')],
+  ["the backup's database does not open", createOpenFailureScript("meterchain-outbox")],
+  ["the claims' database does not open", createOpenFailureScript("meterchain-claims")],
+])("a call is not sent if %s", async (_, setup) => {
+  expect(await callWithFault(setup)).toEqual({ code: "storage_failed", storedCount: 0, isSent: false });
 });
 
-test.fails("known issue: a call is sent if only the write of its backup fails", async () => {
-  expect(await callWithAbortedWrites("callId")).toEqual(STORAGE_FAILURE);
+test("a backup's write that fails when other tabs may send the call is repeated before it is sent", async () => {
+  const proxy = await FaultProxy.start(devnet.getUrl());
+  const page = await openPage(browser, `${proxy.url}/explorer`);
+  const script = `(async () => {
+    const { Client } = await import("/client.js");
+    const [now, writeCounts] = [performance.now.bind(performance), []];
+    let writeCount = 0;
+    performance.now = () => now() + (writeCount > 0 ? 3000 : 0);
+    ${createAbortScript('"callId" in record && ++writeCount < 3')}
+    const client = new Client(location.origin, {
+      retryTimeoutMs: 60000,
+      fetch(url, init) {
+        if (url.pathname === "/v1/transactions") writeCounts.push(writeCount);
+        return fetch(url, init);
+      },
+    });
+    const [arcade, player] = [await client.loadContract("arcade"), await client.getDevnetSigner("player7")];
+    return [(await arcade.callAction(player, "roll", {})).receipt.outcome, writeCounts[0]];
+  })()`;
+  expect(await page.evaluate(script)).toEqual(["executed", 3]);
+});
+
+/** Returns a page with a stored call that no node has received, and with the functions `createClient` and `callRoll`. */
+async function openPageWithUnsentCall(setup = ""): Promise<Page> {
+  const proxy = await FaultProxy.start(devnet.getUrl());
+  const page = await openPage(browser, `${proxy.url}/explorer`);
+  await page.evaluate(`(async () => {
+    const { Client } = await import("/client.js");
+    ${setup};
+    window.createClient = (options) => new Client(location.origin, { retryTimeoutMs: 60000, ...options });
+    window.callRoll = async (client, account = "player8") => {
+      const [arcade, player] = [await client.loadContract("arcade"), await client.getDevnetSigner(account)];
+      return arcade.callAction(player, "roll", {}, { lifetimeSeconds: 290 }).catch(({ code }) => code);
+    };
+    await callRoll((window.earlierClient = createClient()), "player9");
+    await new Promise((resolve) => callRoll(createClient({
+      fetch: (url, init) => url.pathname === "/v1/transactions" ? new Promise(resolve) : fetch(url, init),
+    })));
+    // The call's claim expires.
+    const { now } = Date;
+    Date.now = () => now() + 11000;
+  })()`);
+  return page;
+}
+
+test("a client that has outlived the loss of localStorage finds a later call in the backup", async () => {
+  const page = await openPageWithUnsentCall();
+  expect(await page.evaluate("localStorage.clear(), callRoll(earlierClient)")).toBe("transaction_pending");
+});
+
+test.fails("known issue: without IndexedDB, a call is repeated after the loss of localStorage", async () => {
+  const page = await openPageWithUnsentCall(
+    'Object.defineProperty(window, "indexedDB", { value: undefined })',
+  );
+  expect(await page.evaluate("localStorage.clear(), callRoll(createClient())")).toBe("transaction_pending");
+});
+
+test("a backup that was unreadable after the loss of localStorage is read again", async () => {
+  const page = await openPageWithUnsentCall();
+  const script = `(async () => {
+    localStorage.clear();
+    ${createOpenFailureScript("meterchain-outbox")};
+    const [caller, watcher] = [createClient(), createClient()];
+    const code = await callRoll(caller);
+    const sender = await new Promise((resolve) => watcher.watchTransactions({
+      onPending: ([transaction]) => transaction ? resolve(transaction.sender) : (IDBFactory.prototype.open = originalOpen),
+    }));
+    return [code, sender, await callRoll(caller)];
+  })()`;
+  expect(await page.evaluate(script)).toEqual(["storage_failed", "player8", "transaction_pending"]);
 });
 
 test("a call executes in a browser without IndexedDB", async () => {
@@ -190,12 +278,10 @@ test("a call executes in a browser without IndexedDB", async () => {
   expect(await page.evaluate(script)).toBe("executed");
 });
 
-test.fails(
-  "known issue: a call that only a client of release 0.3.0 has collected is pending again",
-  async () => {
-    const proxy = await FaultProxy.start(devnet.getUrl());
-    const page = await openPage(browser, `${proxy.url}/explorer`);
-    await page.evaluate(`(async () => {
+test("a call that only a client of release 0.3.0 has collected is not pending again", async () => {
+  const proxy = await FaultProxy.start(devnet.getUrl());
+  const page = await openPage(browser, `${proxy.url}/explorer`);
+  await page.evaluate(`(async () => {
     const { Client } = await import("/client.js");
     const { promise, resolve } = Promise.withResolvers();
     const client = new Client(location.origin, {
@@ -209,12 +295,11 @@ test.fails(
     for (const key of Object.keys(localStorage))
       if (key.startsWith("meterchain/pending/")) localStorage.removeItem(key);
   })()`);
-    await page.reload();
-    const script = `import("/client.js").then(({ Client }) =>
+  await page.reload();
+  const script = `import("/client.js").then(({ Client }) =>
     new Promise((onPending) => new Client(location.origin).watchTransactions({ onPending })))`;
-    expect(await page.evaluate(script)).toHaveLength(0);
-  },
-);
+  expect(await page.evaluate(script)).toHaveLength(0);
+});
 
 /** Returns a page that has collected a call's receipt, and whose record of that removal never reaches IndexedDB. */
 async function openPageWithQueuedRemoval(): Promise<Page> {
@@ -243,7 +328,7 @@ test("a collected call is not pending again after a reload has aborted its backu
   const page = await openPageWithQueuedRemoval();
   await page.reload();
   expect(await page.evaluate(PENDING_COUNT_SCRIPT)).toBe(0);
-  await expect.poll(() => page.evaluate(() => Object.keys(sessionStorage).join())).not.toContain("/removal/");
+  await expect.poll(() => page.evaluate(() => Object.keys(localStorage).join())).not.toContain("/backup/");
   const script = `(async () => {
     const client = new (await import("/client.js")).Client(location.origin, { retryTimeoutMs: 60000 });
     const arcade = await client.loadContract("arcade");
@@ -252,12 +337,19 @@ test("a collected call is not pending again after a reload has aborted its backu
   expect(await page.evaluate(script)).toBe("executed");
 });
 
+test("a collected call is not pending again if its tab closed during the removal", async () => {
+  const page = await openPageWithQueuedRemoval();
+  const tab = await openTab(page.context(), page.url());
+  await page.goto("about:blank");
+  expect(await tab.evaluate(PENDING_COUNT_SCRIPT)).toBe(0);
+});
+
 test.fails(
-  "known issue: a collected call is pending again if its tab closed during the removal",
+  "known issue: a collected call is pending again if the browser crashed during the removal",
   async () => {
     const page = await openPageWithQueuedRemoval();
-    const tab = await openTab(page.context(), page.url());
-    await page.goto("about:blank");
-    expect(await tab.evaluate(PENDING_COUNT_SCRIPT)).toBe(0);
+    await page.evaluate(() => localStorage.clear());
+    await page.reload();
+    expect(await page.evaluate(PENDING_COUNT_SCRIPT)).toBe(0);
   },
 );

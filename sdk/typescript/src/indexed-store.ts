@@ -1,5 +1,11 @@
 /** An IndexedDB database with one object store, whose records have the key `id`. */
 
+/** Firefox before version 115 gives the second in a private window. A full or damaged disk gives other errors. */
+const DENIAL_NAMES = ["SecurityError", "InvalidStateError"];
+
+/** The browser lacks IndexedDB, or denies it to this page. */
+class DeniedError extends Error {}
+
 export class IndexedStore<T extends { id: string }> {
   readonly #name: string;
   #database: Promise<IDBDatabase> | undefined;
@@ -9,8 +15,8 @@ export class IndexedStore<T extends { id: string }> {
   }
 
   /**
-   * Runs `update` in a transaction, and returns whether that has committed, or undefined if it could not start,
-   * because the browser may deny IndexedDB. There is no timeout, after which an unread backup would count as empty.
+   * Runs `update` in a transaction, and returns whether that has committed, or undefined if the browser
+   * lacks or denies IndexedDB. There is no timeout, after which an unread backup would count as empty.
    */
   async updateStore(
     update: (store: IDBObjectStore) => void,
@@ -20,16 +26,21 @@ export class IndexedStore<T extends { id: string }> {
       const database = await (this.#database ??= this.#openDatabase());
       const transaction = database.transaction(this.#name, "readwrite", { durability });
       update(transaction.objectStore(this.#name));
-      return new Promise<Event>((resolve) => (transaction.oncomplete = transaction.onabort = resolve));
+      const event = await new Promise<Event>(
+        (resolve) => (transaction.oncomplete = transaction.onabort = resolve),
+      );
+      return event.type === "complete";
     };
     // The browser closes the connection, for example when the player clears the site's data.
     const previousDatabase = this.#database;
     const repeatUpdate = () => {
       if (this.#database === previousDatabase) this.#database = undefined;
-      return commitUpdate().catch(() => (this.#database = undefined));
+      return commitUpdate().catch((error: unknown) => {
+        this.#database = undefined;
+        return error instanceof DeniedError ? undefined : false;
+      });
     };
-    const event = await commitUpdate().catch(repeatUpdate);
-    return event && event.type === "complete";
+    return commitUpdate().catch(repeatUpdate);
   }
 
   /** Like {@link updateStore}, but the transaction ends without this page, which may be closed or show a dialog by then. */
@@ -43,10 +54,11 @@ export class IndexedStore<T extends { id: string }> {
     }, durability);
   }
 
-  async readRecords(): Promise<T[]> {
+  /** Returns undefined if the read fails. */
+  async readRecords(): Promise<T[] | undefined> {
     let request: IDBRequest<T[]> | undefined;
     const isCommitted = await this.commitRequests((store) => (request = store.getAll() as IDBRequest<T[]>));
-    return isCommitted ? (request?.result ?? []) : [];
+    return isCommitted === false ? undefined : (request?.result ?? []);
   }
 
   /** Like {@link updateStore}, for an `update` that depends on the records. */
@@ -60,13 +72,22 @@ export class IndexedStore<T extends { id: string }> {
     }, durability);
   }
 
-  #openDatabase(): Promise<IDBDatabase> {
+  async #openDatabase(): Promise<IDBDatabase> {
     const databaseName = `meterchain-${this.#name}`;
+    const message = `cannot open ${databaseName}`;
+    let request: IDBOpenDBRequest;
+    try {
+      request = indexedDB.open(databaseName);
+    } catch (cause) {
+      throw new DeniedError(message, { cause });
+    }
     return new Promise((resolve, reject) => {
-      const request = indexedDB.open(databaseName);
       request.onupgradeneeded = () => request.result.createObjectStore(this.#name, { keyPath: "id" });
       request.onsuccess = () => resolve(request.result);
-      request.onerror = () => reject(new Error(`cannot open ${databaseName}`, { cause: request.error }));
+      request.onerror = () => {
+        const isDenied = DENIAL_NAMES.includes(request.error?.name ?? "");
+        reject(new (isDenied ? DeniedError : Error)(message, { cause: request.error }));
+      };
     });
   }
 }

@@ -12,8 +12,11 @@ import { STORAGE_ROUND_TRIP_MS, type TransactionStore } from "./transaction-stor
 /** Twice the longest lifetime of a transaction. */
 const REMOVAL_LIFETIME_MS = 600_000;
 const PRUNING_INTERVAL_MS = 60_000;
-/** `ID` is in `sessionStorage` until its removal is recorded, because a reload aborts IndexedDB's queued transactions. */
-const REMOVAL_PREFIX = "meterchain/removal/";
+/**
+ * `ID` is in `localStorage` from after its entry is added until its removal is recorded. No crash leaves it without
+ * the entry, but a removal does: by release 0.3.0, or by a page whose end has aborted its IndexedDB transactions.
+ */
+const MARKER_PREFIX = "meterchain/backup/";
 
 interface BackupRecord extends SignedTransaction {
   chainId: string;
@@ -25,11 +28,14 @@ interface RemovalRecord {
   removalTimeMs: number;
 }
 
+type StoredRecord = BackupRecord | RemovalRecord;
+
 export class OutboxBackup {
-  readonly #records = new IndexedStore<BackupRecord | RemovalRecord>("outbox");
+  readonly #records = new IndexedStore<StoredRecord>("outbox");
   readonly #store: TransactionStore;
   readonly #claims: TabClaims | undefined;
-  #restoration: Promise<void> | undefined;
+  #restoration: Promise<boolean> | undefined;
+  #hasReadRecords = false;
   #pruningTime = performance.now();
 
   constructor(store: TransactionStore, claims?: TabClaims) {
@@ -37,31 +43,30 @@ export class OutboxBackup {
     this.#claims = claims;
   }
 
-  /** Resolves once `record` is on disk. Its transaction must be in the store already. */
-  async addRecord(record: BackupRecord): Promise<void> {
-    await this.#records.commitRequests((store) => store.put(record), "strict");
+  /** Resolves once `record` is on disk, or to false if that write fails. Its transaction must be in the store already. */
+  async addRecord(record: BackupRecord): Promise<boolean> {
+    addMarker(record.id);
+    return (await this.#records.commitRequests((store) => store.put(record), "strict")) !== false;
   }
 
   /** Releases the claim of `id`, and records its removal from the store, which a crash can undo. Resolves once that record is on disk. */
   async removeRecord(id: string): Promise<void> {
     const record = { id, removalTimeMs: Date.now() };
-    accessSessionStorage((storage) => storage.setItem(REMOVAL_PREFIX + id, ""));
+    addMarker(id);
     const release = Promise.resolve(this.#claims?.releaseClaim(id));
     const isCommitted = await this.#records.commitRequests((store) => store.put(record), "strict");
     if (isCommitted !== false)
-      void release.then(() => accessSessionStorage((storage) => storage.removeItem(REMOVAL_PREFIX + id)));
+      void release.then(() => accessLocalStorage((storage) => storage.removeItem(MARKER_PREFIX + id)));
     if (performance.now() - this.#pruningTime < PRUNING_INTERVAL_MS) return;
     this.#pruningTime = performance.now();
-    void this.#applyRemovals();
+    void this.#records.readRecords().then((records) => this.#applyRemovals(records));
   }
 
-  /** Applies each record of a removal, and returns the other records. */
-  async #applyRemovals(): Promise<BackupRecord[]> {
-    const records = await this.#records.readRecords();
+  /** Applies each record of a removal in `records`. */
+  async #applyRemovals(records: StoredRecord[] = []): Promise<void> {
     await this.#records.commitRequests((store) => {
       for (const record of records) if ("removalTimeMs" in record) this.#applyRemoval(record, store);
     });
-    return records.filter((record) => "callId" in record);
   }
 
   /** Repeats a removal that the store has lost, or else deletes its record after `REMOVAL_LIFETIME_MS`. */
@@ -72,32 +77,65 @@ export class OutboxBackup {
     } else if (Date.now() - removalTimeMs > REMOVAL_LIFETIME_MS) records.delete(id);
   }
 
-  /** Repeats the changes that the store has lost. Only the first call does so, because a crash ends every client. */
-  restoreTransactions(): Promise<void> {
-    return (this.#restoration ??= this.#restoreMissingTransactions());
+  /**
+   * Repeats the changes that the store has lost, or resolves to false if the backup is unreadable. A page can outlive
+   * the process that holds `localStorage`, so each call reads the backup again.
+   */
+  restoreTransactions(): Promise<boolean> {
+    return (this.#restoration ??= this.#restoreMissingTransactions().finally(
+      () => (this.#restoration = undefined),
+    ));
   }
 
-  async #restoreMissingTransactions(): Promise<void> {
-    const keys = accessSessionStorage((storage) => Object.keys(storage)) ?? [];
-    const removalKeys = keys.filter((key) => key.startsWith(REMOVAL_PREFIX));
-    await Promise.all(removalKeys.map((key) => this.removeRecord(key.slice(REMOVAL_PREFIX.length))));
-    const isMissing = (id: string) => !this.#store.hasTransaction(id);
-    let missingIds = (await this.#applyRemovals()).map(({ id }) => id).filter(isMissing);
-    if (missingIds.length === 0) return;
+  async #restoreMissingTransactions(): Promise<boolean> {
+    const isStored = (id: string) => this.#store.hasTransaction(id);
+    const isMissing = (id: string) => !isStored(id) && !hasMarker(id);
+    if (!this.#hasReadRecords)
+      await Promise.all(
+        listMarkedIds()
+          .filter((id) => !isStored(id))
+          .map((id) => this.removeRecord(id)),
+      );
+    let records = await this.#records.readRecords();
+    if (!records) return false;
+    let missingIds = records
+      .filter((record) => "callId" in record && isMissing(record.id))
+      .map(({ id }) => id);
+    if (!this.#hasReadRecords || records.some((record) => "removalTimeMs" in record && isStored(record.id)))
+      await this.#applyRemovals(records);
+    this.#hasReadRecords = true;
+    if (missingIds.length === 0) return true;
     // Another tab may be adding or removing them.
     await sleep(STORAGE_ROUND_TRIP_MS);
     missingIds = missingIds.filter(isMissing);
-    for (const record of await this.#records.readRecords())
-      if ("callId" in record && missingIds.includes(record.id))
+    records = await this.#records.readRecords();
+    for (const record of records ?? [])
+      if ("callId" in record && missingIds.includes(record.id) && isMissing(record.id)) {
         this.#store.addTransaction(record.chainId, record.callId, record);
+        addMarker(record.id);
+      }
+    return records !== undefined;
   }
 }
 
-function accessSessionStorage<T>(access: (storage: Storage) => T): T | undefined {
+function hasMarker(id: string): boolean {
+  return accessLocalStorage((storage) => MARKER_PREFIX + id in storage) ?? false;
+}
+
+function addMarker(id: string): void {
+  accessLocalStorage((storage) => storage.setItem(MARKER_PREFIX + id, ""));
+}
+
+function listMarkedIds(): string[] {
+  const keys = accessLocalStorage((storage) => Object.keys(storage)) ?? [];
+  return keys.filter((key) => key.startsWith(MARKER_PREFIX)).map((key) => key.slice(MARKER_PREFIX.length));
+}
+
+function accessLocalStorage<T>(access: (storage: Storage) => T): T | undefined {
   try {
-    return access(window.sessionStorage);
+    return access(window.localStorage);
   } catch {
-    // The storage is denied or full, which must not replace the outcome of a transaction.
+    // The storage is full, which must not replace the outcome of a transaction.
     return undefined;
   }
 }

@@ -3,7 +3,7 @@
 import {
   ApiError,
   ExecutionError,
-  type MeterchainError,
+  MeterchainError,
   PendingTransactionError,
   UnknownOutcomeError,
 } from "./errors.js";
@@ -94,8 +94,12 @@ export class Outbox {
     const callId = this.#store.registerCall(intentHash);
     try {
       const chainId = await getChainId();
-      await this.#backup?.restoreTransactions();
+      // A watcher of this client could remove a stored duplicate during the read of the backup.
       await this.#collectDuplicates(chainId, intentHash);
+      if (this.#backup) {
+        if (!(await this.#backup.restoreTransactions())) throw createStorageError("read");
+        await this.#collectDuplicates(chainId, intentHash);
+      }
       let replaced: { id: string; outcome: Outcome } | undefined;
       let hasSubmitted = false;
       const findDuplicate = () =>
@@ -152,14 +156,31 @@ export class Outbox {
     this.#awaitedIds.add(transaction.id);
     this.#notifyListeners();
     try {
-      await this.#backup?.addRecord({ ...transaction, chainId, callId });
-      await submitUntilDecided(this.#transport, [submission], options.timeoutMs);
+      if (await this.#writeBackup(chainId, callId, submission, options.timeoutMs))
+        await submitUntilDecided(this.#transport, [submission], options.timeoutMs);
     } finally {
       this.#awaitedIds.delete(transaction.id);
     }
     const outcome = submission.getOutcome();
     await this.#finishSubmission(submission, options.isReplaced?.(outcome));
     return outcome;
+  }
+
+  /** Returns whether `submission` may be sent. A failed write cancels it, or is repeated once other tabs may send it. */
+  async #writeBackup(
+    chainId: string,
+    callId: string,
+    submission: Submission,
+    timeoutMs: number,
+  ): Promise<boolean> {
+    const deadline = performance.now() + timeoutMs;
+    while ((await this.#backup?.addRecord({ ...submission.transaction, chainId, callId })) === false) {
+      submission.cancelIfExclusive(createStorageError("write"));
+      if (!submission.result)
+        await Promise.all([sleep(POLL_INTERVAL_MS), pollSubmission(this.#transport, submission, 0)]);
+      if (submission.result || performance.now() >= deadline) return false;
+    }
+    return true;
   }
 
   async submitBatch(transactions: readonly SignedTransaction[], timeoutMs: number): Promise<Outcome[]> {
@@ -241,7 +262,7 @@ export class Outbox {
       handleChange();
     };
 
-    if (this.#backup) await this.#backup.restoreTransactions();
+    let isRestored = !this.#backup || (await this.#backup.restoreTransactions());
     const page = typeof window === "undefined" ? undefined : window;
     page?.addEventListener("storage", rescanStorage);
     this.#listeners.add(handleChange);
@@ -249,6 +270,7 @@ export class Outbox {
     if (pending.size === 0) reportPending();
     while (isActive()) {
       await sleep(POLL_INTERVAL_MS);
+      isRestored ||= (await this.#backup?.restoreTransactions()) ?? true;
       rescanStorage();
     }
     this.#listeners.delete(handleChange);
@@ -263,15 +285,14 @@ export class Outbox {
       if (!this.#awaitedIds.has(transaction.id)) {
         const isStored = this.#store.hasTransaction(transaction.id);
         await this.#advanceSubmission(submission, RESEND_TIMEOUT_MS);
+        const isReplaced = (await this.#waitForReplacement(submission)) !== undefined;
+        // An aborted watcher reports no outcome, so the transaction must stay stored.
+        if (!shouldContinue()) return;
         if (submission.result instanceof UnknownOutcomeError) {
           // It stays stored, so that the next identical call learns of it.
           this.#store.markAsPruned(transaction.id);
           this.#notifyListeners(transaction.id, submission.result);
-        } else
-          await this.#finishSubmission(
-            submission,
-            (await this.#waitForReplacement(submission)) !== undefined,
-          );
+        } else await this.#finishSubmission(submission, isReplaced);
         // Another tab has removed it. If a current node does not know it, that was after a refusal.
         if (submission.result || (!isStored && submission.isUnknownToNode)) return;
       }
@@ -313,7 +334,8 @@ export class Outbox {
     if (isStored || this.#ownTransactions.has(transaction) || resendTimes.has(transaction)) {
       const removal = this.#backup?.removeRecord(id);
       // A refused transaction could still run after a crash. An executed one would be paid again after a reload during this wait.
-      if (removal && result instanceof ApiError) await removal;
+      const isRefused = result instanceof ApiError || ("code" in result && result.code === "storage_failed");
+      if (removal && isRefused) await removal;
     }
     this.#notifyListeners(id, isReplaced ? undefined : result);
   }
@@ -327,6 +349,11 @@ export class Outbox {
       .listTransactions(chainId, this.#awaitedIds)
       .filter((stored) => hashIntent(stored) === intentHash);
   }
+}
+
+function createStorageError(operation: "read" | "write"): MeterchainError {
+  const message = `the call was not sent, because a ${operation} of its backup in IndexedDB failed; the disk may be full`;
+  return new MeterchainError("storage_failed", message);
 }
 
 function mayHaveExecuted(outcome: Outcome): boolean {

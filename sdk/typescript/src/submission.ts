@@ -93,6 +93,11 @@ export class Submission {
     }
   }
 
+  /** Makes `error` the result of a transaction that was never sent, unless someone else may have sent it. */
+  cancelIfExclusive(error: MeterchainError): void {
+    if (performance.now() < this.#exclusiveUntil) this.result = error;
+  }
+
   /** Records an attempt without an answer. */
   recordError(error: MeterchainError): void {
     this.#endAttempt();

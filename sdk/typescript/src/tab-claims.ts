@@ -24,7 +24,7 @@ export class TabClaims {
 
   /**
    * Stores `claim`, or returns the transaction of another client's claim for the same intent. If the browser
-   * denies IndexedDB, the caller's check of `localStorage` is the only one. Throws if the write is aborted,
+   * denies IndexedDB, the caller's check of `localStorage` is the only one. Throws if the write fails,
    * because the transaction would have no backup either.
    */
   async acquireClaim(claim: Omit<Claim, "timeMs">): Promise<SignedTransaction | undefined> {
@@ -41,7 +41,7 @@ export class TabClaims {
     if (isCommitted === false && !conflict)
       throw new MeterchainError(
         "storage_failed",
-        `transaction ${claim.id} was not sent, because IndexedDB aborted a write; the disk may be full`,
+        `transaction ${claim.id} was not sent, because a write to IndexedDB failed; the disk may be full`,
       );
     return conflict;
   }

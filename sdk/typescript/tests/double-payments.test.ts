@@ -264,7 +264,7 @@ test.each(["set_keys", "add_key"])(
   "%s is not repeated after a reload, although it has changed the account",
   async (name) => {
     const [node, storage] = [new ScriptedNode({ protocolVersion: 4, fields: { name: "alice" } }), {}];
-    const key = { public_key: "ab".repeat(32), scope: "full" } as const;
+    const key = { public_key: SecretKey.generate().publicKey, scope: "full" } as const;
     const action = name === "add_key" ? createAddKeyAction(key) : createSetKeysAction("alice", [key], 1);
     const changeKeys = () => getOutcome(createClient([node], { storage }).sendAction(PLAYER, action));
     expect(await changeKeys()).toMatchObject({ code: "unknown_outcome" });
@@ -276,7 +276,11 @@ test.each(["set_keys", "add_key"])(
 
 test("a change of keys is not repeated if another tab's ends while the call reads the account", async () => {
   const [node, storage] = [new ScriptedNode({ protocolVersion: 4, fields: { name: "alice" } }), {}];
-  const action = createSetKeysAction("alice", [{ public_key: "ab".repeat(32), scope: "full" }], 1);
+  const action = createSetKeysAction(
+    "alice",
+    [{ public_key: SecretKey.generate().publicKey, scope: "full" }],
+    1,
+  );
   const firstCall = createClient([node], { storage }).sendAction(PLAYER, action);
   while (node.submissions.length === 0) await vi.advanceTimersByTimeAsync(100);
   const secondCall = createClient([node], {
@@ -355,4 +359,21 @@ test("two tabs that renew one session key together share one transaction", async
   node.result = EXECUTED;
   expect(await getOutcome(renewals)).toMatchObject(tabs.map(() => ({ value: { keys: [key] } })));
   expect(new Set(node.submissions).size).toBe(1);
+});
+
+test("a watcher that is aborted during its request leaves the executed transaction stored", async () => {
+  const [node, storage, controller] = [new ScriptedNode(), {}, new AbortController()];
+  const { play } = await connectTab(node, { storage });
+  expect(await getOutcome(play())).toMatchObject({ code: "unknown_outcome" });
+  node.result = EXECUTED;
+  node.overrideBody = ({ pathname }) => {
+    if (pathname.startsWith("/v1/transactions")) controller.abort();
+    return undefined;
+  };
+  const onSettled = vi.fn();
+  await getOutcome(
+    createClient([node], { storage }).watchTransactions({ signal: controller.signal, onSettled }),
+  );
+  expect(onSettled).not.toHaveBeenCalled();
+  expect(await getOutcome(play())).toMatchObject({ code: "transaction_pending" });
 });

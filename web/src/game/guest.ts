@@ -12,6 +12,8 @@ const SIGN_UP_URL = new URL("sign-up", BASE_URL);
 const SIGN_UP_TIMEOUT_MS = 30_000;
 const UNAVAILABLE_MESSAGE = "The sign-up service is not answering. Try again in a moment.";
 const REPLACED_KEY_MESSAGE = "The key on this device was changed in the meantime.";
+const STORAGE_FAILURE_MESSAGE =
+  "This browser cannot save the account's key. Free some disk space and try again.";
 /** The service names an account with this prefix and this many digits of its first key. */
 const NAME_PREFIX = "guest-";
 const NAME_DIGIT_COUNT = 12;
@@ -71,7 +73,7 @@ function writeGuestFields(chain: ChainInfo, fields: GuestFields): void {
   if (fields.key) storeText(getStorageKey(chain, "public-key"), SecretKey.fromHex(fields.key).publicKey);
 }
 
-/** Replaces the fields in `localStorage` at once, and resolves once their backup is on disk, or to false if that write is aborted. */
+/** Replaces the fields in `localStorage` at once, and resolves once their backup is on disk, or to false if that write fails. */
 async function commitGuestFields(chain: ChainInfo, fields: GuestFields): Promise<boolean | undefined> {
   const [id, previousKey] = [chain.chain_id, readGuestFields(chain).key];
   const previousPublicKey = localStorage.getItem(getStorageKey(chain, "public-key"));
@@ -98,10 +100,10 @@ export function removeGuest(chain: ChainInfo): void {
 
 /**
  * Repeats the changes that a crash has undone, and a removal that the backup has missed. A key that the backup does
- * not know stays, because it may have no copy.
+ * not know stays, because it may have no copy. Resolves to false if the backup is unreadable.
  */
-export async function restoreGuest(chain: ChainInfo): Promise<void> {
-  await keyBackups.updateRecords((records) => {
+export function restoreGuest(chain: ChainInfo): Promise<boolean | undefined> {
+  return keyBackups.updateRecords((records) => {
     const backup = records.find(({ id }) => id === chain.chain_id);
     if (!backup) return;
     const { key, account } = readGuestFields(chain);
@@ -118,6 +120,11 @@ export async function restoreGuest(chain: ChainInfo): Promise<void> {
   });
 }
 
+/** Precedes each change of the key, which overwrites the backup. That may hold the only copy of a key. */
+async function requireRestoredGuest(chain: ChainInfo): Promise<void> {
+  if ((await restoreGuest(chain)) === false) throw new Error(STORAGE_FAILURE_MESSAGE);
+}
+
 /** Records that the account has the guest's key. */
 export function finishRecovery(chain: ChainInfo): void {
   const state = localStorage.getItem(getStorageKey(chain, "state"));
@@ -125,7 +132,12 @@ export function finishRecovery(chain: ChainInfo): void {
 }
 
 /** Stores `guest`. Returns false if that would remove another key, and the player declines. */
-export function replaceGuest(chain: ChainInfo, { account, keys: [key] }: Guest, state: GuestState): boolean {
+export async function replaceGuest(
+  chain: ChainInfo,
+  { account, keys: [key] }: Guest,
+  state: GuestState,
+): Promise<boolean> {
+  await requireRestoredGuest(chain);
   const previous = readGuest(chain);
   const question = `This replaces the key of ${previous?.account ?? ""} on this device. Without a saved copy, it is lost. Continue?`;
   if (previous && previous.keys[0].publicKey !== key.publicKey && !confirm(question)) return false;
@@ -214,10 +226,14 @@ export async function detectSignUpService(): Promise<boolean> {
 
 /** Creates the account. The key is stored first, so a retry after a lost response or a crash finds the same account. */
 export async function createGuest(chain: ChainInfo): Promise<void> {
+  await requireRestoredGuest(chain);
+  const restored = readGuest(chain);
+  if (restored)
+    throw new Error(`No account was created, because this device has the key of ${restored.account}.`);
   const secret = readGuestFields(chain).key;
   const key = secret ? SecretKey.fromHex(secret) : SecretKey.generate();
   if ((await commitGuestFields(chain, { key: key.toHex() })) === false)
-    throw new Error("This browser cannot save the account's key. Free some disk space and try again.");
+    throw new Error(STORAGE_FAILURE_MESSAGE);
   const response = await fetch(SIGN_UP_URL, {
     method: "POST",
     headers: { "content-type": "application/json" },

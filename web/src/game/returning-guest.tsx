@@ -43,7 +43,8 @@ export function ReturningGuestPanel({ chain, onSignIn }: ReturningGuestProps) {
     const { name } = await findAccount(chain, accountText);
     if (!isGuestName(name))
       throw new Error(`${name} is not a guest's account. Ask the arcade's staff for help.`);
-    if (replaceGuest(chain, { account: name, keys: [SecretKey.generate()] }, "recovering")) scrollTo(0, 0);
+    if (await replaceGuest(chain, { account: name, keys: [SecretKey.generate()] }, "recovering"))
+      scrollTo(0, 0);
   }
   return (
     <form class="panel offer rare" aria-label="Returning guest" onSubmit={submitKey}>
