@@ -50,6 +50,8 @@ pub(crate) enum PeerError {
     Declined,
     #[error("the peer has no acyclic path to a producer")]
     NoPath,
+    #[error("the peer's highest block is of another branch")]
+    OtherBranch,
     #[error("the peer has chain id {actual}, expected {expected}")]
     WrongChain { actual: Hash, expected: Hash },
     #[error("frame of {actual} bytes exceeds the limit of {limit}")]

@@ -1,11 +1,14 @@
 //! Starts the network layer, and takes the node's calls.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use meterchain_storage::HistoryStore;
-use meterchain_types::{Block, Certificate, FinalBlock, SignedTransaction, get_encoded_length};
+use meterchain_types::{
+    Block, Certificate, EpochConfig, FinalBlock, SignedTransaction, get_encoded_length,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::watch;
@@ -17,7 +20,7 @@ use crate::server::accept_connections;
 use crate::shared::{Shared, VIOLATION_SUSPENSION_TICKS};
 use crate::survey::survey_peers;
 use crate::sync::{SyncState, deliver_blocks, relay_newest_blocks};
-use crate::{Host, LocalStatus, NetworkConfig, NetworkStatus, Runtime, StartError};
+use crate::{BranchConflict, Host, LocalStatus, NetworkConfig, NetworkStatus, Runtime, StartError};
 
 /// The running network layer. Only the async methods wait for a peer.
 #[derive(Clone)]
@@ -138,20 +141,36 @@ impl Network {
         survey_peers(context, &self.shared, window).await;
     }
 
+    /// Returns whether a handshake with every seed has ended, with or without success.
+    pub fn has_asked_seeds(&self) -> bool {
+        self.shared.unasked_seeds.lock().is_empty()
+    }
+
     /// Passes each new final block that a follower relays to `observer`, before the node replays it.
     /// `observer` must not wait, or call the network layer.
     pub fn observe_blocks(&self, observer: impl Fn(&Block) + Send + 'static) {
         self.shared.tree.lock().block_observer = Box::new(observer);
     }
 
-    /// Returns a receiver of verified headers at whose heights the block log has other blocks.
-    pub fn subscribe_to_conflicts(&self) -> watch::Receiver<Option<CertifiedHeader>> {
+    /// Returns a receiver of the conflicts that peers have proven.
+    pub fn subscribe_to_conflicts(&self) -> watch::Receiver<Option<BranchConflict>> {
         self.shared.conflict.subscribe()
     }
 
-    /// Returns the certificate of the highest block that is proven final.
+    /// Lets the node verify branches that fork before its own epoch.
+    pub fn record_genesis_epoch(&self, epoch: Arc<EpochConfig>) {
+        self.shared.verifier.record_epoch(epoch);
+    }
+
+    /// Stops serving blocks and snapshots, because a conflict has stopped the node.
+    pub fn withhold_history(&self) {
+        self.shared.has_stopped.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns the certificate of the highest block that is proven final, unless that may be abandoned.
     pub fn get_highest_certificate(&self) -> Option<Certificate> {
-        Some(self.shared.verifier.get_highest_header()?.certificate)
+        let highest = self.shared.verifier.get_highest_header()?;
+        (!self.shared.is_superseded()).then_some(highest.certificate)
     }
 
     /// Returns a receiver of the node's position in the tree and its catch-up progress.

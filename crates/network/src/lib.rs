@@ -34,3 +34,4 @@ pub use runtime::Runtime;
 pub use seed_query::{SeedAnswer, fetch_seed_headers};
 pub use status::{NetworkStatus, SnapshotProgress, SyncProgress};
 pub use sync::SyncStatus;
+pub use verifier::BranchConflict;

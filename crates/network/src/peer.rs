@@ -15,6 +15,7 @@ use crate::message::{CertifiedHeader, Hello, Message, PeerStatus, Position};
 use crate::relay::Route;
 use crate::runtime::{Runtime, run_blocking, run_with_timeout};
 use crate::shared::Shared;
+use crate::verifier::{BranchConflict, FinalityVerifier, are_conflicting};
 
 /// The limit for each step of a handshake that delays the attempts at other peers.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -71,9 +72,9 @@ impl<E: Runtime> Peer<E> {
             peer.verify_status(context, shared).await?;
             Ok(peer)
         };
-        let peer: Self = connection
-            .await
-            .inspect_err(|error| shared.record_failure(address, error))?;
+        let result = connection.await;
+        shared.unasked_seeds.lock().remove(address);
+        let peer: Self = result.inspect_err(|error| shared.record_failure(address, error))?;
         shared.status.send_if_modified(|status| {
             status.parent_name.is_none()
                 && !peer.status.path.is_empty()
@@ -152,40 +153,77 @@ impl<E: Runtime> Peer<E> {
         })
     }
 
-    /// Verifies the peer's certified header if it is new, fetching the epoch proofs that it needs.
+    /// Verifies and records the peer's certified header if it is new. One of another branch is never
+    /// recorded, because the node would fetch that branch and pass its certificate on.
     async fn verify_status(&mut self, context: &E, shared: &Arc<Shared>) -> Result<(), PeerError> {
-        let Some(certified) = self.status.certified.clone() else {
+        let Some(tip) = self.status.certified.clone() else {
             return Ok(());
         };
-        let relation = compare_tip(shared, &certified);
+        let is_latest = || {
+            (shared.verifier.get_highest_header())
+                .is_none_or(|own| tip.header.slot > own.header.slot)
+        };
+        // A recovery can undo a change of epoch. Retired keys can sign the same headers, so only a
+        // seed is believed.
+        let is_seed = shared.config.seed_addresses.contains(&self.address);
+        let relation = compare_tip(shared, &tip);
         match relation {
             TipRelation::Known => return Ok(()),
-            // Retired keys must not be able to stop or mislead a node of a later epoch.
-            TipRelation::RetiredBranch => {
-                return Err(PeerError::Unexpected("a block of this chain"));
+            TipRelation::RetiredBranch if is_seed && is_latest() => {}
+            TipRelation::RetiredBranch | TipRelation::OlderBranch => {
+                return Err(PeerError::OtherBranch);
             }
-            TipRelation::Higher | TipRelation::OtherBranch => {}
+            TipRelation::Unrecorded | TipRelation::OtherBranch => {}
         }
-        while shared.verifier.get_latest_epoch() < certified.header.epoch {
-            self.fetch_boundaries(context, shared).await?;
-        }
-        shared
-            .verifier
-            .verify_header(&certified.header, Some(&certified.certificate))?;
-        if relation == TipRelation::OtherBranch {
-            shared.conflict.send_replace(Some(certified));
+        let branch = match self.verify_branch(context, shared, &tip, usize::MAX).await {
+            Ok(_) if relation == TipRelation::OtherBranch => {
+                let (known, received) = (None, tip.clone());
+                shared.report_conflict(BranchConflict { known, received }, is_latest());
+                return Err(PeerError::OtherBranch);
+            }
+            // The branches can have different producers in the same epoch.
+            Err(PeerError::Finality(_)) if is_seed && is_latest() => {
+                self.verify_branch(context, shared, &tip, 1).await?
+            }
+            result => result?,
+        };
+        // Another handshake can have recorded a header since `compare_tip`.
+        if let Err(conflict) = shared.verifier.merge_branch(&branch) {
+            let is_retired = (shared.verifier.get_highest_header())
+                .is_some_and(|own| conflict.received.header.epoch < own.header.epoch);
+            if is_latest() && (is_seed || !is_retired) {
+                shared.report_conflict(*conflict, true);
+            }
+            return Err(PeerError::OtherBranch);
         }
         shared.delivery_signal.notify_one();
         Ok(())
     }
 
-    /// Learns at least one more epoch, or fails.
+    /// Verifies `tip` with the first `epoch_count` known producer sets and the peer's later ones.
+    async fn verify_branch(
+        &mut self,
+        context: &E,
+        shared: &Shared,
+        tip: &CertifiedHeader,
+        epoch_count: usize,
+    ) -> Result<Arc<FinalityVerifier>, PeerError> {
+        let branch = Arc::new(shared.verifier.create_branch(epoch_count));
+        while branch.get_latest_epoch() < tip.header.epoch {
+            self.fetch_boundaries(context, shared, &branch).await?;
+        }
+        branch.verify_header(&tip.header, Some(&tip.certificate))?;
+        Ok(branch)
+    }
+
+    /// Adds at least one epoch to `branch`, or fails.
     async fn fetch_boundaries(
         &mut self,
         context: &E,
-        shared: &Arc<Shared>,
+        shared: &Shared,
+        branch: &Arc<FinalityVerifier>,
     ) -> Result<(), PeerError> {
-        let first_epoch = shared.verifier.get_latest_epoch();
+        let first_epoch = branch.get_latest_epoch();
         let request = Message::GetBoundaries { first_epoch };
         let frame = self
             .send_request(
@@ -199,16 +237,14 @@ impl<E: Runtime> Peer<E> {
         let Message::Boundaries(boundaries) = Message::from_frame(&frame)? else {
             return Err(PeerError::Unexpected("Boundaries"));
         };
-        let verifying = shared.clone();
+        let verifying = branch.clone();
         run_blocking(context, move || {
             boundaries.iter().try_for_each(|boundary| {
-                verifying
-                    .verifier
-                    .verify_header(&boundary.header, Some(&boundary.certificate))
+                verifying.verify_header(&boundary.header, Some(&boundary.certificate))
             })
         })
         .await??;
-        if shared.verifier.get_latest_epoch() == first_epoch {
+        if branch.get_latest_epoch() == first_epoch {
             return Err(PeerError::Unexpected(
                 "the last header of the requested epoch",
             ));
@@ -222,35 +258,39 @@ impl<E: Runtime> Peer<E> {
 enum TipRelation {
     /// This node has it, or cannot compare it.
     Known,
-    Higher,
-    /// The block log has another block at its height, or its slot and its height
-    /// are ordered differently relative to a block of this node.
+    /// It contradicts no applied block, and its slot is later than that of the highest header.
+    Unrecorded,
+    /// It contradicts an applied block.
     OtherBranch,
+    /// It contradicts no applied block, but the highest header, whose slot is not earlier.
+    OlderBranch,
     /// It is not on this chain, and belongs to an epoch that has ended.
     RetiredBranch,
 }
 
 fn compare_tip(shared: &Shared, tip: &CertifiedHeader) -> TipRelation {
-    let (height, tip_id) = (tip.header.height, tip.header.id());
-    let highest = shared.verifier.get_highest_header().map(|own| own.header);
-    if highest.as_ref().is_some_and(|own| own.id() == tip_id) {
+    let tip = &tip.header;
+    let applied = shared.local.borrow().header.clone();
+    let highest = (shared.verifier.get_highest_header()).map(|own| own.header);
+    if highest.as_ref().is_some_and(|own| own.id() == tip.id()) {
         return TipRelation::Known;
     }
-    let applied = shared.local.borrow().header.clone();
-    let relation = if height > applied.height && tip.header.slot <= applied.slot {
+    let is_first = highest.is_none();
+    let highest = highest.unwrap_or(applied.clone());
+    let contradicts_log = || {
+        tip.height <= highest.height
+            && matches!(shared.history.read_header(tip.height), Ok(Some(own)) if own.id() != tip.id())
+    };
+    let relation = if are_conflicting(tip, &applied) || contradicts_log() {
         TipRelation::OtherBranch
-    } else if highest.as_ref().is_none_or(|own| height > own.height) {
-        TipRelation::Higher
-    } else if highest
-        .as_ref()
-        .is_some_and(|own| tip.header.slot > own.slot)
-        || matches!(shared.history.read_header(height), Ok(Some(own)) if own.id() != tip_id)
-    {
-        TipRelation::OtherBranch
+    } else if is_first || tip.slot > highest.slot {
+        TipRelation::Unrecorded
+    } else if are_conflicting(tip, &highest) {
+        TipRelation::OlderBranch
     } else {
         return TipRelation::Known;
     };
-    if highest.is_some_and(|own| tip.header.epoch < own.epoch) {
+    if tip.epoch < highest.epoch {
         return TipRelation::RetiredBranch;
     }
     relation

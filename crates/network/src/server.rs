@@ -102,6 +102,13 @@ impl<H: Host> Server<H> {
                     (shared.tree.lock()).add_child(hello.node_id, hello.address.clone(), height)
                 }
                 Message::OpenShortcut => shared.tree.lock().add_inbound_shortcut(),
+                Message::GetBlocks { .. }
+                | Message::GetSnapshotManifest
+                | Message::GetSnapshotPart { .. }
+                    if !shared.serves_history() =>
+                {
+                    None
+                }
                 request => {
                     self.answer_request(context, source.ip(), request, &mut writer)
                         .await?;

@@ -1,5 +1,7 @@
 //! The state that the network layer's tasks share.
 
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use meterchain_storage::HistoryStore;
@@ -14,7 +16,7 @@ use crate::error::PeerError;
 use crate::message::{CertifiedHeader, Hello, NodeId, PeerStatus};
 use crate::relay::Tree;
 use crate::sync::SyncState;
-use crate::verifier::FinalityVerifier;
+use crate::verifier::{BranchConflict, FinalityVerifier};
 use crate::{LocalStatus, NetworkConfig, NetworkStatus, SyncStatus};
 
 /// The interval of heartbeats and of the checks on the parent.
@@ -30,10 +32,13 @@ pub(crate) struct Shared {
     pub status: watch::Sender<NetworkStatus>,
     pub verifier: FinalityVerifier,
     pub addresses: Mutex<AddressBook>,
+    /// The seeds with which no handshake has ended yet.
+    pub unasked_seeds: Mutex<BTreeSet<String>>,
     pub tree: Mutex<Tree>,
     pub sync: watch::Sender<SyncState>,
-    /// A verified header from a peer, at whose height the block log has another block.
-    pub conflict: watch::Sender<Option<CertifiedHeader>>,
+    pub conflict: watch::Sender<Option<BranchConflict>>,
+    /// Whether a conflict has stopped the node's ledger.
+    pub has_stopped: AtomicBool,
     /// Signals that the delivery task may have work.
     pub delivery_signal: Notify,
     /// Signals that the node has transactions to forward.
@@ -79,9 +84,11 @@ impl Shared {
             local,
             status,
             verifier,
+            unasked_seeds: Mutex::new(BTreeSet::from_iter(addresses.list_addresses())),
             addresses: Mutex::new(addresses),
             sync: watch::Sender::default(),
             conflict: watch::Sender::new(None),
+            has_stopped: AtomicBool::new(false),
             delivery_signal: Notify::new(),
             forwarding_signal: Notify::new(),
             large_response_lock: tokio::sync::Mutex::new(()),
@@ -141,6 +148,34 @@ impl Shared {
         }
     }
 
+    /// Passes `conflict` to the node. With `is_later`, the peer's branch has the later slot, as that
+    /// of a resumed chain has.
+    pub(crate) fn report_conflict(&self, conflict: BranchConflict, is_later: bool) {
+        let local = self.local.borrow().clone();
+        // Retired keys must not affect a producer. The ledger only logs their conflict.
+        if conflict.received.header.epoch < local.header.epoch
+            && (local.is_producer || self.is_superseded())
+        {
+            return;
+        }
+        if is_later {
+            let height = Some(self.verifier.get_certified_height());
+            (self.status).send_modify(|status| status.superseded_height = height);
+        }
+        self.conflict.send_replace(Some(conflict));
+    }
+
+    /// Returns whether the highest header may be abandoned, so that no other node must get it.
+    pub(crate) fn is_superseded(&self) -> bool {
+        let superseded_height = self.status.borrow().superseded_height;
+        superseded_height.is_some_and(|height| self.verifier.get_certified_height() <= height)
+    }
+
+    /// Returns whether peers may have this node's blocks and snapshots.
+    pub(crate) fn serves_history(&self) -> bool {
+        !self.has_stopped.load(Ordering::Relaxed) && !self.is_superseded()
+    }
+
     /// Gives `address` the lowest priority for a time that depends on `error`.
     pub(crate) fn record_failure(&self, address: &str, error: &PeerError) {
         let mut addresses = self.addresses.lock();
@@ -153,6 +188,12 @@ impl Shared {
                 addresses.suspend_address(address, FAILURE_SUSPENSION_TICKS);
                 if addresses.record_warning(address) {
                     tracing::warn!(address, %error, "cannot connect to a peer");
+                }
+            }
+            PeerError::OtherBranch => {
+                addresses.suspend_address(address, VIOLATION_SUSPENSION_TICKS);
+                if addresses.record_warning(address) {
+                    tracing::warn!(address, %error, "refused a peer");
                 }
             }
             _ if error.is_protocol_violation() => {
@@ -200,10 +241,13 @@ impl Shared {
 
     pub(crate) fn create_peer_status(&self) -> PeerStatus {
         let mut status = self.tree.lock().describe_position();
-        status.certified = self.verifier.get_highest_header();
-        status.is_ready = self.local.borrow().is_ready;
+        if !self.is_superseded() {
+            status.certified = self.verifier.get_highest_header();
+            status.is_ready = self.local.borrow().is_ready;
+        }
         // A history that cannot be read has nothing to serve; the node reports the fault itself.
-        if let (Ok(Some(first_height)), Ok(Some(stored_height))) = (
+        if let (true, Ok(Some(first_height)), Ok(Some(stored_height))) = (
+            self.serves_history(),
             self.history.get_first_height(),
             self.history.get_final_height(),
         ) {

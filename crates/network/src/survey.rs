@@ -1,10 +1,12 @@
-//! Asks every known peer for its highest certificate, before a restarted producer votes.
+//! Asks every known peer for its highest certificate, before a restarted producer votes, and the
+//! seeds before a snapshot is downloaded.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
 use crate::peer::Peer;
@@ -12,6 +14,17 @@ use crate::runtime::{Runtime, run_with_timeout};
 use crate::shared::Shared;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Connects once to each seed, which reveals whether the first peer that answered was of an abandoned
+/// branch. Returns the highest certified height that a seed stores.
+pub(crate) async fn survey_seeds<E: Runtime>(context: &E, shared: &Arc<Shared>) -> u64 {
+    let attempts = (shared.config.seed_addresses.iter()).map(async |address| {
+        let peer = Peer::connect(context, shared, address).await;
+        peer.map_or(0, |peer| peer.status.stored_height)
+    });
+    let stored_height = join_all(attempts).await.into_iter().max().unwrap_or(0);
+    stored_height.min(shared.verifier.get_certified_height())
+}
 
 /// Connects to each address that is known or learned within `window`, until it has answered. The
 /// verifier records what the peers prove.

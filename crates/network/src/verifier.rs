@@ -26,6 +26,24 @@ pub(crate) enum FinalityError {
     EmptyRange,
 }
 
+/// Verified evidence of two branches.
+#[derive(Clone, Debug)]
+pub struct BranchConflict {
+    /// The header that `received` contradicts, or `None` if that is in the block log.
+    pub known: Option<CertifiedHeader>,
+    /// The header from a peer.
+    pub received: CertifiedHeader,
+}
+
+/// Returns whether no chain has both headers, because slots and epochs increase with the height.
+pub(crate) fn are_conflicting(left: &SignedHeader, right: &SignedHeader) -> bool {
+    let order = left.height.cmp(&right.height);
+    match order.is_eq() {
+        true => left.id() != right.id(),
+        false => left.slot.cmp(&right.slot) != order || right.epoch.cmp(&left.epoch) == order,
+    }
+}
+
 /// The proven producer sets and the highest proven header. Both can be ahead of the node's state.
 pub(crate) struct FinalityVerifier {
     chain_id: Hash,
@@ -37,6 +55,19 @@ struct ProvenChain {
     /// The last header of each finished epoch.
     boundaries: BTreeMap<u64, CertifiedHeader>,
     highest: Option<CertifiedHeader>,
+}
+
+impl ProvenChain {
+    fn record_header(&mut self, certified: CertifiedHeader) {
+        if let Some(next_epoch) = &certified.header.next_epoch {
+            self.epochs.insert(next_epoch.epoch, next_epoch.clone());
+            (self.boundaries).insert(certified.header.epoch, certified.clone());
+        }
+        let height = certified.header.height;
+        if (self.highest.as_ref()).is_none_or(|highest| highest.header.height < height) {
+            self.highest = Some(certified);
+        }
+    }
 }
 
 impl FinalityVerifier {
@@ -79,23 +110,50 @@ impl FinalityVerifier {
         boundaries.map(|(_, boundary)| boundary.clone()).collect()
     }
 
+    /// Records the producers of an epoch that is known to be part of the chain.
+    pub(crate) fn record_epoch(&self, epoch: Arc<EpochConfig>) {
+        self.proven.lock().epochs.insert(epoch.epoch, epoch);
+    }
+
     /// Records a header that is known to be final.
     pub(crate) fn record_header(&self, certified: CertifiedHeader) {
-        let mut proven = self.proven.lock();
-        if let Some(next_epoch) = &certified.header.next_epoch {
-            proven.epochs.insert(next_epoch.epoch, next_epoch.clone());
-            proven
-                .boundaries
-                .insert(certified.header.epoch, certified.clone());
+        self.proven.lock().record_header(certified);
+    }
+
+    /// Returns a verifier for a peer's branch. It has no headers, and the first `epoch_count` of the
+    /// known producer sets.
+    pub(crate) fn create_branch(&self, epoch_count: usize) -> Self {
+        let epochs = self.proven.lock().epochs.clone();
+        let proven = ProvenChain {
+            epochs: epochs.into_iter().take(epoch_count).collect(),
+            boundaries: BTreeMap::new(),
+            highest: None,
+        };
+        Self {
+            chain_id: self.chain_id,
+            proven: Mutex::new(proven),
         }
-        let height = certified.header.height;
-        if proven
-            .highest
-            .as_ref()
-            .is_none_or(|highest| highest.header.height < height)
-        {
-            proven.highest = Some(certified);
+    }
+
+    /// Records all headers of `branch`, or none if one contradicts a recorded header. The error has
+    /// the earliest such pair.
+    pub(crate) fn merge_branch(&self, branch: &Self) -> Result<(), Box<BranchConflict>> {
+        let (mut proven, branch) = (self.proven.lock(), branch.proven.lock());
+        let boundary_pair = (branch.boundaries.iter())
+            .filter_map(|(epoch, received)| Some((proven.boundaries.get(epoch)?, received)))
+            .find(|(known, received)| known.header.id() != received.header.id());
+        let highest_pair = (proven.highest.as_ref().zip(branch.highest.as_ref()))
+            .filter(|(known, received)| are_conflicting(&known.header, &received.header));
+        if let Some((known, received)) = boundary_pair.or(highest_pair) {
+            return Err(Box::new(BranchConflict {
+                known: Some(known.clone()),
+                received: received.clone(),
+            }));
         }
+        for certified in branch.boundaries.values().chain(&branch.highest) {
+            proven.record_header(certified.clone());
+        }
+        Ok(())
     }
 
     /// Verifies `header` against the producers of its epoch, and records it if it is certified.

@@ -1,7 +1,7 @@
 //! The ledger's input from the consensus engine, the committer and peers.
 
 use meterchain_consensus::{Application, Event, ViewContext};
-use meterchain_network::message::CertifiedHeader;
+use meterchain_network::BranchConflict;
 use meterchain_storage::snapshot::StagedSnapshot;
 use meterchain_types::{Certificate, Hash, LocalFault, Name};
 use tokio::sync::{mpsc, oneshot};
@@ -46,8 +46,8 @@ pub(crate) enum LedgerMessage {
     Consensus(Event),
     CandidateStored(Hash),
     CertificateRelayed(Certificate),
-    /// A peer's verified final block, at whose height the block log has another.
-    ConflictFound(CertifiedHeader),
+    /// A peer has proven a block of another branch.
+    ConflictFound(Box<BranchConflict>),
     SnapshotStaged {
         snapshot: StagedSnapshot,
         reply: oneshot::Sender<()>,

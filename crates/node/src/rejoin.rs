@@ -55,8 +55,13 @@ pub(crate) async fn publish_chain_status(
             Ok(()) = network_status.changed() => {}
         }
         let local = local_status.borrow_and_update().clone();
+        // The gate passes the certificate to every producer, and the first one can be abandoned.
+        let certificate = match is_surveyed || network.has_asked_seeds() {
+            true => network.get_highest_certificate(),
+            false => chain_status.borrow().certificate.clone(),
+        };
         let status = ChainStatus {
-            certificate: network.get_highest_certificate(),
+            certificate,
             is_surveyed,
             has_recent_block,
             applied_round: (local.header.next_epoch.is_none())
@@ -71,8 +76,8 @@ pub(crate) async fn publish_chain_status(
 pub(crate) async fn forward_conflicts(network: Network, ledger: LedgerMailbox) {
     let mut conflicts = network.subscribe_to_conflicts();
     loop {
-        if let Some(header) = conflicts.borrow_and_update().clone() {
-            ledger.send(LedgerMessage::ConflictFound(header));
+        if let Some(conflict) = conflicts.borrow_and_update().clone() {
+            ledger.send(LedgerMessage::ConflictFound(Box::new(conflict)));
         }
         if conflicts.changed().await.is_err() {
             return;

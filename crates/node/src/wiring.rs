@@ -123,6 +123,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
     ) -> anyhow::Result<(Network, RelayInputs)> {
         let (stream_messages, messages) = mpsc::channel(STREAM_QUEUE_LENGTH);
         let (range_sender, ranges) = mpsc::channel(1);
+        let genesis_epoch = Arc::new(trust_anchor.epoch.clone());
         let host = RelayHost {
             snapshots: self.snapshots.clone(),
             importer: SnapshotImporter::new(
@@ -144,6 +145,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             self.status.local_status.subscribe(),
         )
         .await?;
+        network.record_genesis_epoch(genesis_epoch);
         let task = self.metrics.relay.clone().track_status(network.subscribe());
         self.tasks.spawn_shared("relay_metrics", task.map(Ok));
         let listener = self.listener.clone();
@@ -375,7 +377,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             mempool: self.mempool.clone(),
             inbox,
             mesh: connections.mesh,
-            network: connections.network,
+            network: connections.network.clone(),
             metrics: self.metrics.clone(),
             committer,
             progress: self.status.progress.clone(),
@@ -388,6 +390,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             self.resources.evidence_directory.clone(),
             self.status.has_diverged.clone(),
             self.listener.clone(),
+            connections.network,
         );
         self.tasks
             .spawn_monitored("ledger", &self.metrics.activities.execution, task);
@@ -414,12 +417,14 @@ async fn run_ledger(
     evidence_directory: Option<PathBuf>,
     has_diverged: watch::Sender<bool>,
     listener: Arc<dyn NodeListener>,
+    network: Network,
 ) -> anyhow::Result<()> {
     if let Some(directory) = &evidence_directory
         && let Some(path) = find_conflict_evidence(directory)
             .map_err(|error| anyhow!("cannot read {}: {error}", directory.display()))?
     {
         has_diverged.send_replace(true);
+        network.withhold_history();
         listener.report_conflict();
         error!(path = %path.display(), "this node has seen conflicting certificates and applies no blocks; move the evidence away to continue on this node's branch");
         drop((ledger, inputs));
@@ -442,6 +447,7 @@ async fn run_ledger(
             divergence.save_evidence(&chain, &directory)?
         }
         LedgerStop::Conflict(conflict) => {
+            network.withhold_history();
             listener.report_conflict();
             conflict.save_evidence(&report_cause(anyhow!("{conflict}"))?)?
         }

@@ -354,6 +354,26 @@ fn pruned_node_recognizes_a_branch_that_ends_below_its_first_block() {
 }
 
 #[test]
+fn follower_of_an_undone_epoch_withholds_its_blocks_and_stops_no_restarted_producer() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 10");
+    devnet.run_json("epoch schedule --set deployment_delay_slots=3 --devnet net");
+    wait_until("f0 has a block of epoch 1", || {
+        devnet.get_json("f0", &format!("/v1/blocks/{}", devnet.get_height("f0")))["epoch"] == 1
+    });
+    abandon_follower(&devnet);
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 1);
+    devnet.run_verb("start f0");
+    wait_until_blocks_are_withheld(&devnet);
+
+    devnet.run_verb("kill p0");
+    let address = devnet.load_config("f0").relay.listen_address.to_string();
+    devnet.edit_config("p0", |config| config.relay.seeds = vec![address]);
+    let height = start_node(&devnet, "p0");
+    devnet.wait_for_height("p0", height + 4);
+}
+
+#[test]
 #[should_panic(expected = "known issue: a node without peers serves abandoned blocks")]
 fn known_issue_node_without_peers_serves_no_abandoned_block() {
     let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 10");

@@ -183,13 +183,9 @@ impl Ledger {
                 self.fork_choice.record_stored_block(&block_id);
             }
             LedgerMessage::CertificateRelayed(certificate) => self.add_certificate(certificate)?,
-            LedgerMessage::ConflictFound(other) => {
-                self.fork_choice.is_next_certified_block(
-                    &self.fork_choice.get_final_state().header,
-                    &other.header,
-                    Some(&other.certificate),
-                    self.services.create_header_reader(),
-                )?;
+            LedgerMessage::ConflictFound(conflict) => {
+                (self.fork_choice)
+                    .check_conflict(*conflict, self.services.create_header_reader())?;
             }
             LedgerMessage::BlockRequested { peer, block_id } => self.serve_block(peer, block_id)?,
             LedgerMessage::CompilationRequested {

@@ -87,7 +87,11 @@ impl StatusPublisher {
                 .set_connected(self.network_status.borrow().is_connected());
             // Only the next block shows whether a recovery has abandoned this node's branch.
             let pruned_height = self.network_status.borrow().pruned_height;
-            if is_branch_unknown != (1..pruned_height).contains(&status.header.height) {
+            let is_superseded = (self.network_status.borrow().superseded_height)
+                .is_some_and(|height| status.header.height <= height);
+            if is_branch_unknown
+                != (is_superseded || (1..pruned_height).contains(&status.header.height))
+            {
                 is_branch_unknown = !is_branch_unknown;
                 self.listener.set_branch_unknown(is_branch_unknown);
             }

@@ -15,6 +15,8 @@ use std::time::Duration;
 
 use meterchain_chain::ChainState;
 use meterchain_consensus::ViewContext;
+use meterchain_network::BranchConflict;
+use meterchain_network::message::CertifiedHeader;
 use meterchain_types::{
     Block, Certificate, FinalBlock, Hash, LocalFault, SignedHeader, get_encoded_length,
 };
@@ -219,6 +221,32 @@ impl ForkChoice {
             self.report_conflict(header.epoch, FinalityClaim::FinalHeader(known), received)?;
         }
         Ok(false)
+    }
+
+    /// Stops the ledger for a conflict that a peer has proven, unless its epoch has ended.
+    pub fn check_conflict(
+        &self,
+        BranchConflict { known, received }: BranchConflict,
+        reader: impl HeaderReader,
+    ) -> Result<(), LedgerStop> {
+        let Some(known) = known else {
+            let (parent, certificate) = (&self.get_final_state().header, &received.certificate);
+            return (self.is_next_certified_block(
+                parent,
+                &received.header,
+                Some(certificate),
+                reader,
+            ))
+            .map(drop);
+        };
+        let create_claim = |certified: CertifiedHeader| {
+            FinalityClaim::CertifiedHeader(certified.header, Some(certified.certificate))
+        };
+        self.report_conflict(
+            received.header.epoch,
+            create_claim(known),
+            create_claim(received),
+        )
     }
 
     /// Finalizes the blocks of the earliest certificate whose block is valid.
