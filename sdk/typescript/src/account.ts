@@ -8,6 +8,7 @@ import { decodeValue } from "./abi/decode.js";
 import { encodeValue } from "./abi/encode.js";
 import { parseValue } from "./abi/parse.js";
 import { type AbiType, createStructType } from "./abi/schema.js";
+import { checkPublicKey } from "./keys.js";
 import type {
   Account,
   AccountKey,
@@ -147,6 +148,7 @@ export function decodeAccount(bytes: Uint8Array): AccountRecord {
 /** The sender adds `key` to its own account. Adding a session key again changes its scope. */
 export function createAddKeyAction(key: AccountKey): Action {
   const encodedArgs = encodeValue(KEY_TYPE, convertKey(key), "key");
+  checkPublicKey(key.public_key);
   return { contract: "system", action: "add_key", args: { key }, encodedArgs, keyChange: { keys: [key] } };
 }
 
@@ -167,6 +169,7 @@ export function createRemoveKeyAction(publicKey: string): Action {
 export function createSetKeysAction(account: string, keys: AccountKey[], threshold: number): Action {
   const args = { account, keys, threshold };
   const encodedArgs = encodeValue(SET_KEYS_TYPE, { ...args, keys: keys.map(convertKey) }, "args");
+  for (const { public_key } of keys) checkPublicKey(public_key);
   return { contract: "system", action: "set_keys", args, encodedArgs, keyChange: { account, keys } };
 }
 

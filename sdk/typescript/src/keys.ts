@@ -51,6 +51,19 @@ export class SecretKey implements SigningKey {
   }
 }
 
+/** Throws `invalid_key` unless `publicKey` is a point of prime order, as that of every secret key is. */
+export function checkPublicKey(publicKey: string): void {
+  try {
+    const point = ed25519.Point.fromHex(publicKey);
+    if (point.isTorsionFree() && !point.isSmallOrder()) return;
+  } catch {
+    // The value is no point.
+  }
+  // The message omits the value, which can be a secret.
+  const message = `the value that starts with ${publicKey.slice(0, 4)} is not a public key: it is mistyped, or it is a secret key`;
+  throw new MeterchainError("invalid_key", message);
+}
+
 /** Returns the publicly known key of `account`. Throws `not_a_devnet` on any other chain. */
 export function deriveDevnetKey(
   chain: Pick<ChainInfo, "chain_id" | "is_devnet">,

@@ -161,3 +161,15 @@ test("a delayed removal does not remove a key that was restored", async () => {
   await expect(client.submitTransaction(delayed)).rejects.toMatchObject({ code: "stale_account_change" });
   await client.sendAction(owner, removal);
 });
+
+test.each([
+  ["no point", "02" + "00".repeat(31)],
+  ["the identity", "01" + "00".repeat(31)],
+  ["a point of small order", "00".repeat(32)],
+  ["a point outside the subgroup", "03" + "00".repeat(31)],
+])("a public key that is %s is not installed", (_, public_key) => {
+  const key = { public_key, scope: "full" } as const;
+  expect(() => createAddKeyAction(key)).toThrow("is not a public key");
+  expect(() => createSetKeysAction("player0", [generateKey(), key], 1)).toThrow("is not a public key");
+  expect(createRemoveKeyAction(public_key).args).toEqual({ public_key });
+});
