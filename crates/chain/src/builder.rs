@@ -234,6 +234,7 @@ impl BlockBuilder {
         })?;
         // A leader has caught up, although its clock can have been ahead at the start.
         (chain.start_slot).fetch_min(context.slot, Relaxed);
+        chain.finish_catch_up();
         let seed_proof = keys.prove_seed(&block.compute_seed_input());
         let recorder_config = RecorderConfig::new(
             clocks,

@@ -2,17 +2,19 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use ahash::RandomState;
 use indexmap::IndexSet;
 use meterchain_crypto::TransactionVerifier;
-use meterchain_platform::{CpuClock, SystemClock, WorkerPool};
+use meterchain_platform::{CpuClock, SystemClock, WallClock, WorkerPool};
 use meterchain_state::StateReader;
 use meterchain_types::{
-    Block, BlockEntry, Hash, LocalFault, Refusal, SignedTransaction, state_key,
+    Block, BlockEntry, Hash, LocalFault, Refusal, SignedTransaction, get_slot, state_key,
 };
 use meterchain_vm::{CodeUse, Engine, MAX_PREFETCH_BYTES, MAX_PREFETCH_COUNT};
+use parking_lot::Mutex;
 
 use crate::omitted_rejections::OmittedRejections;
 use crate::replay_observer::{ReplayMeter, ReplayObserver};
@@ -32,6 +34,8 @@ pub struct Chain {
     pub(crate) omitted_rejections: OmittedRejections,
     pub(crate) stopped_runs: StoppedRuns,
     pub(crate) start_slot: Arc<AtomicU64>,
+    /// Set until the node has caught up. It selects only the code to compile, so it reaches no verdict.
+    catch_up_clock: Arc<Mutex<Option<Arc<dyn WallClock>>>>,
     /// The keys that the latest block accessed, which sizes the key table of the next.
     pub(crate) latest_key_count: Arc<AtomicUsize>,
     pub(crate) replay_meter: Option<ReplayMeter>,
@@ -70,6 +74,7 @@ impl Chain {
             omitted_rejections: OmittedRejections::default(),
             stopped_runs: StoppedRuns::default(),
             start_slot: Arc::default(),
+            catch_up_clock: Arc::default(),
             replay_meter: None,
             scheduling_clock: Arc::new(SystemClock),
         }
@@ -98,6 +103,30 @@ impl Chain {
             start_slot: Arc::new(start_slot.into()),
             ..self
         }
+    }
+
+    /// Treats blocks that are ahead of `clock` like those before the start slot, until
+    /// [`Self::finish_catch_up`]. The clock cannot tell whether they were made before the start.
+    #[must_use]
+    pub fn with_catch_up_clock(self, clock: Arc<dyn WallClock>) -> Self {
+        Self {
+            catch_up_clock: Arc::new(Some(clock).into()),
+            ..self
+        }
+    }
+
+    /// Records that all further blocks were made after the start.
+    pub fn finish_catch_up(&self) {
+        self.catch_up_clock.lock().take();
+    }
+
+    /// Returns whether the block of `slot` can have been made before this process started.
+    pub(crate) fn is_before_start(&self, slot: u64) -> bool {
+        // A block can arrive shortly before its time.
+        let is_ahead =
+            |clock: &Arc<dyn WallClock>| slot.saturating_sub(get_slot(clock.now_us())) > 1;
+        slot < self.start_slot.load(Relaxed)
+            || self.catch_up_clock.lock().as_ref().is_some_and(is_ahead)
     }
 
     /// Times dry and speculative runs with `scheduling_clock` instead of the system's.

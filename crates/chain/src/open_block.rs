@@ -253,7 +253,7 @@ impl OpenBlock {
         let fold_writes = self.prepare_fold()?;
         let (chain, slot) = (&self.shared.chain, self.shared.context.slot);
         let mut code_uses = std::mem::take(&mut self.code_uses);
-        if slot < chain.start_slot.load(Relaxed) {
+        if chain.is_before_start(slot) {
             // Every node compiles a deployed module: at the deployment, or at a later start.
             code_uses.retain(|code_use| matches!(code_use, CodeUse::Prefetch { .. }));
         }

@@ -150,6 +150,21 @@ fn blocks_before_the_start_share_no_code(rules: &'static Rules) {
     assert!(!node.is_native_code_used());
 }
 
+fn blocks_ahead_of_the_clock_share_code_only_after_the_catch_up(rules: &'static Rules) {
+    for has_caught_up in [false, true] {
+        let mut node = Node::new(rules);
+        node.chain.chain = (node.chain.chain).with_catch_up_clock(create_steady_clocks(0, 0).wall);
+        if has_caught_up {
+            node.chain.chain.finish_catch_up();
+        }
+        let (block, _) = TestChain::with_rules(rules).build_block(&[node.sign_hot_call()]);
+        node.chain.apply_block(&block).unwrap();
+        node.wait_for_native_code();
+        node.chain.next_slot += MAX_DELAY_SLOTS;
+        assert_eq!(node.is_native_code_used(), has_caught_up);
+    }
+}
+
 fn sealed_deployment_shares_code(rules: &'static Rules) {
     let mut node = Node::new(rules);
     let code = compile_probe();
@@ -268,6 +283,7 @@ fn main() {
         simulations_and_discarded_drafts_share_no_code,
         own_and_replayed_blocks_share_code_after_a_delay,
         blocks_before_the_start_share_no_code,
+        blocks_ahead_of_the_clock_share_code_only_after_the_catch_up,
         sealed_deployment_shares_code,
         long_draw_waits_for_native_code,
         long_draw_runs_at_the_first_trial_of_a_leader_that_was_asked_to_compile,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meterchain_chain::ChainState;
+use meterchain_chain::{Chain, ChainState};
 use meterchain_mempool::Mempool;
 use meterchain_network::LocalStatus;
 use meterchain_platform::{WallClock, report_progress};
@@ -39,6 +39,7 @@ pub(crate) struct Committer {
     pub ledger: LedgerMailbox,
     pub listener: Arc<dyn NodeListener>,
     pub metrics: Arc<NodeMetrics>,
+    pub chain: Chain,
     pub wall_clock: Arc<dyn WallClock>,
     pub final_state: watch::Sender<ChainState>,
     pub local_status: watch::Receiver<LocalStatus>,
@@ -99,9 +100,12 @@ impl Committer {
         self.listener.publish_final(final_block, &state);
         self.mempool.apply_final(block, &state);
         self.state_store.finalize(&block.header, &state.state);
+        let is_ready = self.local_status.borrow().is_ready;
+        if is_ready {
+            self.chain.finish_catch_up();
+        }
         // A new node's catch-up would report the whole history as present traffic, latency and
         // missed slots. The slots that a snapshot skips were not missed.
-        let is_ready = self.local_status.borrow().is_ready;
         if is_ready && self.final_state.borrow().header.id() == block.header.parent_id {
             self.metrics.blocks.record_final_block(
                 block,

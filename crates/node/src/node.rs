@@ -71,7 +71,8 @@ impl Node {
     ) -> anyhow::Result<Self> {
         let chain = Chain::new(chain_id, resources.workers.clone())
             .with_scheduling_clock(resources.clocks.cpu.clone())
-            .with_start_slot(get_slot(resources.clocks.wall.now_us()));
+            .with_start_slot(get_slot(resources.clocks.wall.now_us()))
+            .with_catch_up_clock(resources.clocks.wall.clone());
         let mut metrics = NodeMetrics::default();
         metrics.activities.compilation = chain.get_compilation_activity();
         let metrics = Arc::new(metrics);
@@ -161,7 +162,7 @@ impl Node {
             wiring.start_signature_stage(inbox.clone(), events, relay_inputs.ranges);
         wiring.start_status_publisher(&connections);
         wiring.start_maintenance();
-        let committer = wiring.start_committer();
+        let committer = wiring.start_committer(&connections);
         let inputs = LedgerInputs {
             messages,
             stream_events,

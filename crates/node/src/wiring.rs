@@ -334,7 +334,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
         });
     }
 
-    pub fn start_committer(&mut self) -> mpsc::Sender<Commit> {
+    pub fn start_committer(&mut self, connections: &Connections) -> mpsc::Sender<Commit> {
         let (commit_sender, commits) = mpsc::channel(COMMIT_QUEUE_LENGTH);
         let committer = Committer {
             feedback: self.feedback.clone(),
@@ -344,7 +344,8 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             ledger: self.mailbox.clone(),
             listener: self.listener.clone(),
             metrics: self.metrics.clone(),
-            wall_clock: self.resources.clocks.wall.clone(),
+            chain: self.chain.clone(),
+            wall_clock: self.get_wall_clock(connections),
             final_state: self.status.final_state.clone(),
             local_status: self.status.local_status.subscribe(),
         };

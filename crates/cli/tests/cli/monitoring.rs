@@ -104,3 +104,34 @@ fn a_catch_up_does_not_count_as_present_traffic() {
             .any(|line| line == expected)
     });
 }
+
+#[test]
+fn finality_latency_is_measured_or_omitted_while_block_time_is_ahead_of_the_clocks() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 10");
+    let read_slot = |name| {
+        devnet.get_json(name, "/v1/status")["final_slot"]
+            .as_u64()
+            .unwrap()
+    };
+    let read_latency = |name, suffix: &str| -> f64 {
+        let prefix = format!("meterchain_finality_latency_seconds_{suffix} ");
+        let metrics = read_metrics(&devnet, name);
+        let value = metrics.lines().find_map(|line| line.strip_prefix(&prefix));
+        value.unwrap().parse().unwrap()
+    };
+    wait_until("the follower measures", || {
+        read_latency("f0", "count") > 0.0
+    });
+    let skewed_slot = read_slot("p0") + 7_200;
+    devnet.run_verb("skew --offset-ms=3600000 p0");
+    wait_until("block time is ahead", || read_slot("f0") >= skewed_slot);
+    devnet.run_verb("skew --offset-ms=0 p0");
+    devnet.wait_for_height("f0", devnet.get_height("p0") + 4);
+
+    let (sample_count, sum_seconds) = (read_latency("f0", "count"), read_latency("p0", "sum"));
+    devnet.wait_for_height("f0", devnet.get_height("p0") + 4);
+    assert_eq!(read_latency("f0", "count"), sample_count);
+    wait_until("the producer measures", || {
+        read_latency("p0", "sum") > sum_seconds
+    });
+}

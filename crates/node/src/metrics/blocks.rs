@@ -1,6 +1,7 @@
 //! Metrics of final blocks and of the bills in them.
 
 use meterchain_chain::ChainState;
+use meterchain_leader::timing::{EARLY_VOTE_TIME, get_time_until_slot};
 use meterchain_metering::FuelBand;
 use meterchain_types::{Block, BlockEntry, Name, Outcome, get_block_time_us};
 use prometheus::{Histogram, IntCounter, IntCounterVec};
@@ -61,8 +62,11 @@ impl BlockMetrics {
     pub fn record_final_block(&self, block: &Block, parent: &ChainState, now_us: u64) {
         let header = &block.header;
         let block_time_us = get_block_time_us(header.slot).unwrap_or(now_us);
-        self.finality_latency
-            .observe(now_us.saturating_sub(block_time_us) as f64 / 1e6);
+        // No vote precedes the block time by more, so a clock that is further behind measures nothing.
+        if get_time_until_slot(header.slot, now_us) <= EARLY_VOTE_TIME {
+            self.finality_latency
+                .observe(now_us.saturating_sub(block_time_us) as f64 / 1e6);
+        }
         if header.height > 1 {
             self.missed_slots
                 .inc_by(header.slot - parent.header.slot - 1);
