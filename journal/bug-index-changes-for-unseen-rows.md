@@ -13,6 +13,10 @@ activation. `deploy` then failed, but the new code was active, and its index lac
 does. That refuses the case above. A function that differs only for values that neither kind of row has, such as one
 price, still passes, and is reported only after the activation.
 
+**Failed attempt.** Comparing the code that the index's export reaches would miss no change of an instruction. But adding
+an unrelated table and action changed 93 of its 3,008 lines of text format, because addresses of data move. An address
+looks like any other constant, such as a price, so that check refuses ordinary upgrades or misses the same changes.
+
 **Not built.** A pause for every upgrade of a contract with an index would close the gap. But only the operator and its
 staff can pause, so authors could no longer upgrade such a contract as the released manual says.
 

@@ -348,7 +348,7 @@ test.fails(
   "known issue: a collected call is pending again if the browser crashed during the removal",
   async () => {
     const page = await openPageWithQueuedRemoval();
-    await page.evaluate(() => localStorage.clear());
+    await page.evaluate("localStorage.clear(), sessionStorage.clear()");
     await page.reload();
     expect(await page.evaluate(PENDING_COUNT_SCRIPT)).toBe(0);
   },
