@@ -15,9 +15,10 @@ No message and no verdict has changed.
 |---|---|---|---|
 | 4, syncs of 300 ms | 2 | 47 | Under 10 s |
 | The same, one of them on release 0.3.0 | | 47 | Under 10 s |
+| 21, syncs of 300 ms | | 33 | Under 10 s |
 | 7, syncs of 1 s | 0 | 8 | 30 to 35 s |
 
-All three made 10 blocks in the first 5 s after the fault. In the simulation, a leader that stopped 1.5 s or 9 s after such a
+Each made at least 10 blocks in the first 5 s after the fault. In the simulation, a leader that stopped 1.5 s or 9 s after such a
 fault delayed no block beyond 660 ms, with and without the fix.
 
 **Attempts.** The first version never raised the timeout: the peers' votes to nullify arrived after its own timer had fired,

@@ -1,5 +1,7 @@
 //! Steps of more clocks than the fault bound covers. The checker fails a block from the future.
 
+use std::ops::Range;
+
 use meterchain_simulation::{DiskFault, Fault, Scenario};
 
 use crate::{assert_reached, run_checked};
@@ -74,4 +76,62 @@ fn producers_that_start_apart_agree_again_while_block_time_is_ahead() {
         );
     }
     assert_reached(&run_checked(&scenario), "chain.final_blocks", 76);
+}
+
+/// Returns the blocks of the last 40 slots. Of four producers, `restarted_indexes` start again after 15 s,
+/// with clocks that are wrong by `offset_ms`. If that is only one, another stays down.
+fn count_blocks_after_an_outage(restarted_indexes: Range<usize>, offset_ms: i64) -> usize {
+    let mut scenario = Scenario::new(1, 4, 50_000);
+    if restarted_indexes.len() == 1 {
+        scenario.add_fault(3_000, 47_000, [3], Fault::Crash(DiskFault::Kill));
+    }
+    scenario.add_fault(
+        5_000,
+        15_000,
+        restarted_indexes.clone(),
+        Fault::Crash(DiskFault::Kill),
+    );
+    scenario.add_fault(
+        6_000,
+        44_000,
+        restarted_indexes,
+        Fault::ClockJump { offset_ms },
+    );
+    let blocks = run_checked(&scenario).producers.into_iter();
+    blocks
+        .filter(|(time_ms, _)| (30_000..50_000).contains(time_ms))
+        .count()
+}
+
+#[test]
+fn producer_that_restarts_behind_the_last_block_follows_more_than_f_clocks() {
+    for restarted_indexes in [0..1, 0..2] {
+        let block_count = count_blocks_after_an_outage(restarted_indexes.clone(), -3_600_000);
+        assert!(
+            block_count >= 38,
+            "{block_count} blocks with {restarted_indexes:?} restarted"
+        );
+    }
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: a clock that is behind by less than the outage costs slots"
+)]
+fn known_issue_clock_that_is_behind_by_less_than_the_outage_costs_slots() {
+    assert!(
+        count_blocks_after_an_outage(0..1, -10_000) >= 38,
+        "known issue: a clock that is behind by less than the outage costs slots"
+    );
+}
+
+/// The checker fails a block from the future.
+#[test]
+fn restarted_producer_with_a_correct_clock_ignores_clocks_that_are_ahead() {
+    let mut scenario = Scenario::new(1, 4, 30_000);
+    scenario.add_fault(3_000, 27_000, [3], Fault::Crash(DiskFault::Kill));
+    scenario.add_fault(5_000, 5_000, 0..3, Fault::Crash(DiskFault::Kill));
+    let offset_ms = 3_600_000;
+    scenario.add_fault(6_000, 24_000, 1..3, Fault::ClockJump { offset_ms });
+    run_checked(&scenario);
 }
