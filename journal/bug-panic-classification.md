@@ -8,7 +8,7 @@ charged.
 **Cause.** With `std`, any message with the word counted. Without it, only the compiler's constant messages did.
 
 **Fix.** Without `std`, a formatted message counts only by its first two words in the standard library. With it, the
-word counts [only in a constant](bug-dependency-panic-text.md). A build for protocol version 1 formats no messages, so it still misses the checks of
+word counts [only in a constant](bug-dependency-panic-text.md). A [later fix](bug-duration-overflow-charged.md) covers the rest of
 `core::time`.
 
 **Cost.** A little code in each module. Contracts must be rebuilt.

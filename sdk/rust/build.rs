@@ -21,7 +21,9 @@ const PANIC_HOOK_RELEASES: [&str; 2] = ["1.95", "1.96"];
 
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");
-    println!("cargo::rustc-check-cfg=cfg(meterchain_sdk_only, meterchain_protocol_1)");
+    println!(
+        "cargo::rustc-check-cfg=cfg(meterchain_sdk_only, meterchain_protocol_1, meterchain_unformatted_panics)"
+    );
     if env::var("CARGO_CFG_TARGET_ARCH").as_deref() != Ok("wasm32") {
         return;
     }

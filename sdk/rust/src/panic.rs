@@ -9,14 +9,16 @@ use core::panic::Location;
 
 /// The message of an allocation that is too large, which is no arithmetic of the contract's.
 const CAPACITY_OVERFLOW: &str = "capacity overflow";
+/// The start of the message of `Duration::mul_f64` and the like, for a result that is out of range.
+const DURATION_OVERFLOW: &str = "cannot convert float seconds to Duration";
 
 #[cfg(meterchain_sdk_only)]
 #[panic_handler]
 fn handle_panic(info: &core::panic::PanicInfo) -> ! {
     // The compiler's checks have a constant message of the form "attempt to add with overflow".
     let is_overflow = (info.message().as_str()).is_some_and(|text| text.ends_with(" with overflow"))
-        // A build for protocol version 1 has no code to format a message.
-        || cfg!(not(meterchain_protocol_1)) && is_formatted_overflow(info);
+        // `arcade` uses no library code with a formatted overflow check, and omits 1.6 KB of code.
+        || cfg!(not(meterchain_unformatted_panics)) && is_formatted_overflow(info);
     report_panic(info.location(), &info.message(), is_overflow)
 }
 
@@ -32,6 +34,10 @@ fn is_formatted_overflow(info: &core::panic::PanicInfo) -> bool {
         }
     }
 
+    // `Duration::from_nanos_u128` reports the location of its caller.
+    if (info.message().as_str()).is_some_and(|text| text.starts_with("overflow in `Duration::")) {
+        return true;
+    }
     let mut classifier = Classifier(info.location().map_or("", Location::file), false);
     core::fmt::write(&mut classifier, format_args!("{}", info.message())).is_err() && classifier.1
 }
@@ -43,7 +49,8 @@ fn is_library_overflow(file: &str, message: &str) -> bool {
     let mut words = message.as_bytes().split(|byte| *byte == b' ').take(2);
     (file.starts_with("/rustc/") || file.starts_with("library/"))
         && message != CAPACITY_OVERFLOW
-        && words.any(|word| word.starts_with(b"overflow"))
+        && (words.any(|word| word.starts_with(b"overflow"))
+            || message.starts_with(DURATION_OVERFLOW))
 }
 
 /// Each call starts with fresh memory, so each action installs the hook.
@@ -52,13 +59,18 @@ pub fn install_hook() {
     std::panic::set_hook(alloc::boxed::Box::new(|info| {
         let message = info.payload_as_str().unwrap_or_default();
         // Dependencies word their own checks differently from the compiler.
-        let is_overflow = message.contains("overflow")
+        let is_overflow = reports_overflow(message)
             && message != CAPACITY_OVERFLOW
             && (info.payload().downcast_ref())
                 .and_then(find_unformatted_message)
                 .is_none_or(has_constant_overflow);
         report_panic(info.location(), &message, is_overflow)
     }));
+}
+
+#[cfg(not(meterchain_sdk_only))]
+fn reports_overflow(text: &str) -> bool {
+    text.contains("overflow") || text.starts_with(DURATION_OVERFLOW)
 }
 
 /// Returns the message from which `std` has formatted `payload`, which must be the hook's.
@@ -89,7 +101,7 @@ fn find_unformatted_message(
         .then(|| unsafe { &*core::ptr::with_exposed_provenance(address) })
 }
 
-/// Returns whether a part of `message` from the module's data section has the word `overflow`. A
+/// Returns whether a part of `message` from the module's data section reports an overflow. A
 /// player's text is on the stack or the heap.
 #[cfg(not(meterchain_sdk_only))]
 fn has_constant_overflow(message: &core::panic::PanicMessage<'_>) -> bool {
@@ -104,7 +116,7 @@ fn has_constant_overflow(message: &core::panic::PanicMessage<'_>) -> bool {
     impl core::fmt::Write for Classifier {
         fn write_str(&mut self, text: &str) -> core::fmt::Result {
             let static_data = &raw const __global_base..&raw const __data_end;
-            self.0 |= static_data.contains(&text.as_ptr()) && text.contains("overflow");
+            self.0 |= static_data.contains(&text.as_ptr()) && reports_overflow(text);
             Ok(())
         }
     }

@@ -130,16 +130,26 @@ fn only_an_overflow_check_makes_a_panic_a_rejection() {
         r#"extern crate alloc;
            use core::time::Duration;
            #[action] pub fn subtract(value: u64) -> u64 { (Duration::ZERO - Duration::from_secs(value)).as_secs() }
+           #[action] pub fn scale(value: u32) -> u64 { Duration::MAX.mul_f64(value.into()).as_secs() }
+           #[action] pub fn convert(value: u32) -> u64 { Duration::from_nanos_u128(1 << value).as_secs() }
+           #[action] pub fn divide(value: u32) -> u64 { (Duration::MAX / value).as_secs() }
            #[action] pub fn count(value: u64) -> bool { (value..u64::MAX).count() > 0 }
            #[action] pub fn find(value: alloc::string::String) { panic!("{value} is unknown") }"#,
     );
-    for account in ["plain", "hooked"] {
-        run_offline(&devnet, "game", "contract build").expect_success();
+    for (account, options) in [
+        ("first", "--protocol-version 1"),
+        ("plain", ""),
+        ("hooked", ""),
+    ] {
+        run_offline(&devnet, "game", &format!("contract build {options}")).expect_success();
         devnet.run_json(&format!(
             "contract deploy --devnet net --account {account} --module game/game.wasm"
         ));
         for (call, expected) in [
             (r#"subtract {"value":1}"#, "arithmetic_overflow"),
+            (r#"scale {"value":2}"#, "arithmetic_overflow"),
+            (r#"convert {"value":127}"#, "arithmetic_overflow"),
+            (r#"divide {"value":0}"#, "unreachable"),
             (r#"count {"value":1}"#, "arithmetic_overflow"),
             (r#"find {"value":"overflow"}"#, "unreachable"),
         ] {
