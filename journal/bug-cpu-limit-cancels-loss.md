@@ -8,12 +8,28 @@ Status: open.
 **Cause.** A run's limits omit the time for which its thread is stopped, but a view's timeouts do not. The leader
 requested an extension only for the disk, or once the run had passed its limit.
 
-**Partial fix.** Every run that has drawn and used over 16 ms reports a delay. Three runs of 100 flips on a busy machine
-then won 65, 61 and 66, and lost 39, 51 and 44 views. Why those were lost was not examined; the limit also stops the task
-that sends the requests.
+**First fix.** Every run that has drawn and used over 16 ms reports a delay. Three runs of 100 flips on a busy machine
+then won 65, 61 and 66. Logs showed why: the request came 25 ms after that report, and the limit stops the whole process,
+so the voters had already taken the leader for silent. They also dropped a draft's request, which precedes its view.
+
+**Second fix.** The request is sent at once, and voters keep it for a view that they enter within 1 s. A run with a
+reservation of 100 million fuel reports from the first check after its draw. A faster machine needed 0.06 cores to show
+the bug, and gave these counts in two runs of 50 flips each. They include draws in views that were lost for other reasons.
+
+| Request | Repeated draws | Wins |
+|---|---|---|
+| 25 ms after the run has used 16 ms | 11, 18 | 35, 29 |
+| Once it has used 16 ms | 5, 7 | 37, 28 |
+| Once it has used 4 ms | 3, 1 | 26, 29 |
+| From the draw on (chosen) | 1, 2 | 28, 25 |
+
+**What remains.** A run with a smaller reservation has no extension in its first 16 ms. A stop can also come before the
+request has left, or last for over 1 s. Extending every view with a draw would make nearly every failover take 1 s.
 
 **Cost.** Such a run makes its block late instead. A leader that crashes after one is skipped up to a second later.
 
-**Test.** `long_run_within_its_limit_reports_a_delay_only_after_a_draw`.
-`known_issue_long_run_keeps_its_view_under_a_cpu_limit` is expected to fail.
-To do so on any machine it uses 0.05 cores, at which a view is lost with short calls too, so it does not isolate the run.
+**Test.** `long_run_within_its_limit_reports_a_delay_only_after_a_draw`, `long_run_requests_an_extension_at_once` and
+`recent_request_of_the_leader_extends_a_view_that_starts_after_it`.
+`known_issue_draw_with_a_smaller_reservation_extends_its_view_before_16_ms` is expected to fail. It replaces a test that
+counted any lost view of a devnet. A version of that which counted only a draw's silent view missed the bug in one of ten
+runs at 0.04 cores, so it could not be an expected failure.

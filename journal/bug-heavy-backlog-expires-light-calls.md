@@ -1,16 +1,18 @@
-# A group's heavy overflows make another throttled player's valid calls expire
+# A group's heavy overflows made another throttled player's valid calls expire
 
-Status: open.
+**Found by** a tester of throttling.
 
-**Found by** a tester of throttling. Accounts with four cheap overflows each submitted about 800 calls in all that overflow after
-400 million fuel. With 20 accounts, another throttled player's cheap calls waited 31 to 34 s. With 60, six of six expired,
-as on release 0.3.0. With 20, the calls of players who were not throttled took at most 0.5 s.
+**Symptom.** Accounts with four cheap overflows each submitted 800 calls in all that overflow after a long loop. With 60
+accounts, another throttled player's six cheap calls waited for 50 s or more, and one expired.
 
-**Cause,** from reading. Admission estimates a call from its sender's past rejections, so the backlog counts as light. One
-heavy run then exhausts a block's uncharged lane. Why the fair order does not put the other player first was not examined.
+**Cause.** Every run in the uncharged lane had the heavy limit, so one such overflow used a block's share. The fair order
+knows a sender's cost only after a run, and put the unknown senders in their order of arrival.
 
-**No fix was attempted.** The likely fix is to check a sender's pending calls against the heavy admission budget once one of
-its rejections is heavy, and to order the uncharged lane by that estimate. Each account's first heavy run would remain.
+**Fix.** The lane starts each small call with a light run. Those that are abandoned have a limit of their own, and move to
+a second queue, whose runs do not close the lane for light ones. Equal senders get another order in each slot, because only
+its leader sees an abandoned run. The six calls then took 0.9 to 2.4 s.
 
-**Test.** `known_issue_heavy_overflows_make_no_call_of_another_throttled_sender_expire` is expected to fail. It has one
-heavy call for each account, so it also needs a bound on those first runs.
+**Cost.** Up to 24 ms of a leader's idle time in each block. The lane can take 2% of a block instead of 1%. A throttled
+player's heavy calls still share their queue with the group's.
+
+**Test.** `heavy_overflows_make_no_call_of_another_throttled_sender_expire`.

@@ -12,5 +12,5 @@ the same load stored 75 MiB in nine minutes.
 
 **Cost:** Transactions wait in the pool during such a stall.
 
-**Test:** `fork_choice::tests::run_of_blocks_that_are_not_final_is_measured_from_its_third_block` covers the measure. No
-test reaches 64 MiB.
+**Test:** `fork_choice::tests::run_of_blocks_that_are_not_final_is_measured_from_its_third_block` covers the measure, and
+`leaders_add_no_transaction_to_64_mib_of_blocks_that_are_not_final` the leaders.

@@ -219,6 +219,19 @@ impl ConsensusStatus {
         BuildTracker { turns, view }
     }
 
+    /// Extends `view` for a chunk of `byte_count` bytes, if `sender` leads it. `None` is this producer.
+    pub fn record_transfer(
+        &self,
+        sender: Option<Name>,
+        (epoch, view): (u64, u64),
+        byte_count: u32,
+    ) {
+        let turns = self.state.lock().turns.clone();
+        if let Some((_, turns)) = turns.filter(|(config, _)| config.epoch == epoch) {
+            turns.update(|monitor, now| monitor.record_transfer(sender, view, byte_count, now));
+        }
+    }
+
     /// Runs `replay`. A view that has a proposal is extended meanwhile.
     pub fn track_replay<T>(&self, replay: impl FnOnce() -> T) -> T {
         let Some(turns) = self.get_turns() else {

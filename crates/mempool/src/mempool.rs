@@ -139,7 +139,7 @@ impl Mempool {
         self.final_height
             .store(state.header.height, Ordering::Release);
         drop(pool);
-        self.get_cost_ledger().apply_final(block, &state.epoch);
+        self.get_cost_ledger().apply_final(block, state);
         let outlived_ids = self.pool.read().entries.find_ids(|id| {
             id.expiry_slot() < block.header.slot || (height_step > 1 && state.history.contains(id))
         });

@@ -5,7 +5,7 @@
 //! would give it a second draw, so a run draws only if its allowance fits, and it then ends with a
 //! receipt. These decisions are local and never yield a verdict, so clocks may reach them.
 
-use meterchain_platform::{CpuClock, DiskPolicy, replace_disk_policy, report_delay};
+use meterchain_platform::{CpuClock, DelayKind, DiskPolicy, replace_disk_policy, report_delay};
 use meterchain_types::{Input, Parameters, Rules};
 
 use crate::recorder::compute_slow_us;
@@ -23,6 +23,9 @@ const INTERPRETED_FUEL_PER_US: u64 = 125;
 const MAX_REPEATED_NS: u64 = 16_000_000;
 /// A run that has drawn and taken longer reports a delay, so that its view can be extended.
 const MIN_REPORTED_DRAW_US: u64 = 16_000;
+/// A run with such a reservation reports it from its draw on, because a CPU limit can stop the process
+/// for longer than its voters wait before the run has used that time.
+const LARGE_RESERVATION_FUEL: u64 = 100_000_000;
 /// A run that the rules forbid to end with a receipt is abandoned this long after its limit.
 pub const LAST_RESORT_DELAY_US: u64 = 64_000;
 /// The resources that a run uses after its draw raise its limit by up to this much.
@@ -96,6 +99,9 @@ pub struct RunCost {
     pub waited_ns: u64,
     /// The most of it between two checks, such as in one state access.
     pub longest_wait_ns: u64,
+    /// The real time beyond `elapsed_ns` for which a CPU limit or other threads stopped the run. It is
+    /// measured only at the end of a run of over 16 ms.
+    pub stopped_ns: u64,
     /// The disk reads that a run with a [`AbandonReason::PageMiss`] has started.
     pub started_read_count: u64,
     /// Whether a run with limits has drawn.
@@ -206,9 +212,10 @@ impl Limits {
             let extra_us = compute_slow_us(self.draw_resource_us).min(MAX_DRAW_OVERRUN_US);
             // A view's timeouts also count the time for which a CPU limit stops this thread.
             if elapsed_us > MIN_REPORTED_DRAW_US
+                || cost.reserved_fuel >= LARGE_RESERVATION_FUEL
                 || extra_us > 0 && elapsed_us > self.trial.draw_elapsed_us
             {
-                report_delay();
+                report_delay(DelayKind::LongRun);
             }
             let limit_us = self.trial.draw_elapsed_us.saturating_add(extra_us);
             let is_last_resort = self.protected_fuel > 0
@@ -245,6 +252,8 @@ pub struct Watchdog<'a> {
     stopwatch: Option<(&'a dyn CpuClock, u64)>,
     /// [`CpuClock::waited_ns`] at the start.
     start_waited_ns: u64,
+    /// [`CpuClock::monotonic_ns`] at the start.
+    start_monotonic_ns: u64,
     /// [`RunCost::waited_ns`] at the latest check, with or without limits.
     checked_waited_ns: u64,
     limits: Option<Limits>,
@@ -260,6 +269,7 @@ impl<'a> Watchdog<'a> {
             is_cancelled,
             stopwatch: None,
             start_waited_ns: 0,
+            start_monotonic_ns: 0,
             checked_waited_ns: 0,
             limits: None,
             cost: RunCost::default(),
@@ -270,6 +280,7 @@ impl<'a> Watchdog<'a> {
 
     /// Starts measuring the run, without limiting it.
     pub fn start_stopwatch(&mut self, clock: &'a dyn CpuClock) {
+        self.start_monotonic_ns = clock.monotonic_ns();
         self.stopwatch = Some((clock, clock.work_ns()));
         self.start_waited_ns = clock.waited_ns();
     }
@@ -326,8 +337,21 @@ impl<'a> Watchdog<'a> {
         }
     }
 
-    /// Returns the cost of the run so far.
+    /// Returns the cost of the run, which has ended.
     pub fn measure_cost(&self) -> RunCost {
+        let mut cost = self.measure_work();
+        let run_ns = cost.elapsed_ns.saturating_sub(cost.deferred_ns);
+        if let Some((clock, _)) = self.stopwatch
+            && run_ns / 1_000 > MIN_REPORTED_DRAW_US
+        {
+            let real_ns = clock.monotonic_ns().saturating_sub(self.start_monotonic_ns);
+            cost.stopped_ns = real_ns.saturating_sub(run_ns);
+        }
+        cost
+    }
+
+    /// Returns the cost of the run so far, without [`RunCost::stopped_ns`].
+    fn measure_work(&self) -> RunCost {
         let (run_ns, waited_ns) = (self.stopwatch).map_or((0, 0), |(clock, start_ns)| {
             (
                 clock.work_ns().saturating_sub(start_ns),
@@ -357,7 +381,7 @@ impl<'a> Watchdog<'a> {
     /// Brings `cost` and the times in `limits` up to date, and returns the latter.
     fn update_limits(&mut self) -> Option<&mut Limits> {
         self.limits.as_ref()?;
-        self.cost = self.measure_cost();
+        self.cost = self.measure_work();
         let limits = self.limits.as_mut()?;
         limits.record_time(self.cost);
         Some(limits)

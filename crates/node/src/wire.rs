@@ -80,7 +80,7 @@ pub enum BlockMessage {
 
 /// Paces and repairs a stream. It affects no verdict.
 ///
-/// A node of release 0.2.0 drops the last three kinds, and is paced by the first three.
+/// A node of release 0.2.0 drops the last four kinds, and is paced by the first three.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub enum FlowMessage {
     /// Precedes a stream, and is answered at once.
@@ -103,6 +103,12 @@ pub enum FlowMessage {
     Report(VoterReport),
     /// Answers a request for reports. A voter of release 0.3.0 drops fragments, and does not send it.
     AcceptsFragments,
+    /// Precedes a chunk with a large receipt, behind which the leader's beacons wait on a thin link.
+    /// A voter of release 0.3.0 drops it.
+    LargeChunk {
+        /// The size of the chunk's entries.
+        byte_count: u32,
+    },
 }
 
 impl FlowMessage {

@@ -20,6 +20,7 @@ pub use peer_filter::{AllowAllPeers, PeerFilter};
 pub use process::{ProcessUsage, has_large_address_space, make_process_expendable};
 pub use thread_priority::lower_thread_priority;
 pub use work_clock::{
-    DiskPolicy, measure_wait, observe_disk_waits, replace_disk_policy, report_delay, wait_for_disk,
+    DelayKind, DiskPolicy, measure_wait, observe_disk_waits, replace_disk_policy, report_delay,
+    wait_for_disk,
 };
 pub use worker_pool::{Job, WorkerPool};

@@ -10,7 +10,7 @@ use meterchain_platform::{SignedVote, WorkerPool};
 use meterchain_storage::{HistoryStore, MemoryFileSystem, StateStore};
 use meterchain_types::{
     Block, BlockEntry, FinalBlock, Genesis, Hash, Input, Name, SignedHeader, TransactionId,
-    get_block_time_us,
+    get_block_time_us, get_encoded_length,
 };
 use parking_lot::Mutex;
 
@@ -37,6 +37,8 @@ pub(crate) struct Checker {
     /// The state after each final block, by height.
     states: Vec<ChainState>,
     final_transactions: BTreeSet<TransactionId>,
+    /// The size of the final blocks since the last one with a certificate of its own.
+    run_bytes: u64,
     /// Blocks that a node has replayed and stored, by height and id.
     candidates: BTreeMap<u64, BTreeMap<Hash, Block>>,
     /// Each charged account's scaled usage and last charged slot, computed without the node's code.
@@ -71,6 +73,7 @@ impl Checker {
             producers: Vec::new(),
             states: vec![state],
             final_transactions: BTreeSet::new(),
+            run_bytes: 0,
             candidates: BTreeMap::new(),
             windows: BTreeMap::new(),
             forged_blocks: BTreeMap::new(),
@@ -165,6 +168,8 @@ impl Checker {
             self.latencies_ms
                 .extend(submission_time_us.map(|time_us| (true_time_us - time_us) / 1_000));
             check_inputs(entry, block_time_us);
+            let is_large = get_encoded_length(&entry.receipt) >= 16 << 10;
+            self.add_count("chain.large_receipts", is_large.into());
             self.charge_sender(entry, block.header.slot);
             self.add_count(
                 format!(
@@ -191,6 +196,14 @@ impl Checker {
             block.header.producer,
         ));
         self.count_overlapping_candidates(block);
+        self.run_bytes += get_encoded_length(block) as u64;
+        if certificate.is_some() {
+            let maximum = self
+                .counters
+                .entry("chain.most_mebibytes_under_a_certificate".to_owned())
+                .or_default();
+            *maximum = (std::mem::take(&mut self.run_bytes) >> 20).max(*maximum);
+        }
         self.add_count("chain.final_blocks", 1);
         self.add_count(
             format!("chain.version_{}_blocks", block.header.protocol_version),

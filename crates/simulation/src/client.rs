@@ -85,6 +85,17 @@ impl TransactionGenerator {
         self.sign_call(1, call, slot + LIFETIME_SLOTS)
     }
 
+    /// Returns a call that draws, and then emits about `byte_count` bytes.
+    pub fn generate_large_receipt(&mut self, byte_count: usize, slot: u64) -> SignedTransaction {
+        let call = (
+            "emitter",
+            "emit",
+            vec![0; byte_count.div_ceil(4_000)],
+            200_000,
+        );
+        self.sign_call(1, call, slot + LIFETIME_SLOTS)
+    }
+
     /// Returns a call from the operator, who has no backlog.
     pub fn generate_light_call(&mut self, slot: u64) -> SignedTransaction {
         let call = ("arcade", "roll", Vec::new(), DEFAULT_MAX_CPU_US);

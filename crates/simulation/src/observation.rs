@@ -95,6 +95,7 @@ fn check_event(checker: &SharedChecker, event: NodeEvent) {
         NodeEvent::BoundaryRepeated => "consensus.repeated_boundaries",
         NodeEvent::DraftDiscarded => "node.discarded_drafts",
         NodeEvent::ChunkRepaired => "node.repaired_chunks",
+        NodeEvent::ChunkAnnounced => "node.announced_chunks",
         NodeEvent::ParentMissing => "node.declined_turns",
         NodeEvent::BlockRequested => "node.block_requests",
     };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use meterchain_testkit::{create_genesis, parse_name};
+use meterchain_testkit::{add_emitter_contract, create_genesis, parse_name};
 use meterchain_types::{Genesis, Name, Parameters, Rules};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
@@ -90,6 +90,8 @@ pub enum Fault {
     SlowLink { kbit_per_second: u64 },
     /// A player sends each machine a call with arguments of this size.
     LargeCall { byte_count: usize },
+    /// A player sends each machine a call that draws, and then emits events of this size.
+    LargeReceipt { byte_count: usize },
     /// The operator schedules a new epoch, which swaps the last producer and the first standby.
     EpochChange,
     /// The operator schedules an epoch whose producers are these machines.
@@ -301,6 +303,9 @@ impl Scenario {
         genesis.parameters = Parameters::for_capacity(self.capacity_per_second);
         // `player0` exhausts its allowance after a few transactions.
         genesis.accounts[0].allowance_us = 5_100;
+        if (self.faults.iter()).any(|entry| matches!(entry.fault, Fault::LargeReceipt { .. })) {
+            add_emitter_contract(&mut genesis);
+        }
         genesis
     }
 

@@ -107,6 +107,33 @@ pub fn add_empty_contracts(genesis: &mut Genesis, count: usize) {
     }
 }
 
+/// Adds the contract `emitter`, whose `emit` draws and then emits 4,000 bytes for each byte of its arguments.
+pub fn add_emitter_contract(genesis: &mut Genesis) {
+    let text = r#"(module
+        (import "meterchain" "read_args" (func $read_args (param i32 i32) (result i32)))
+        (import "meterchain" "reserve_fuel" (func $reserve_fuel (param i64)))
+        (import "meterchain" "draw_random" (func $draw_random (param i32 i32)))
+        (import "meterchain" "emit_event" (func $emit_event (param i32 i32 i32 i32)))
+        (memory 1)
+        (data (i32.const 0) "lost")
+        (func (export "emit") (local $count i32)
+            (local.set $count (call $read_args (i32.const 0) (i32.const 0)))
+            (call $reserve_fuel (i64.const 10000000))
+            (call $draw_random (i32.const 8) (i32.const 8))
+            (loop
+                (call $emit_event (i32.const 0) (i32.const 4) (i32.const 8) (i32.const 4000))
+                (br_if 0 (local.tee $count (i32.sub (local.get $count) (i32.const 1)))))))"#;
+    genesis.accounts.push(GenesisAccount {
+        storage_quota_bytes: 10_000,
+        ..create_account("emitter")
+    });
+    genesis.contracts.push(GenesisContract {
+        name: parse_name("emitter"),
+        code: wat::parse_str(text).unwrap(),
+        rows: Vec::new(),
+    });
+}
+
 fn create_account(name: &str) -> GenesisAccount {
     GenesisAccount {
         name: parse_name(name),

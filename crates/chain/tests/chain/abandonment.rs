@@ -12,7 +12,7 @@ use meterchain_metering::{
     Checkpoint, CheckpointKind, InputSource, Interruption, MeterValue, Recorder, RecorderConfig,
     TimeRange, TimeStop, Watchdog,
 };
-use meterchain_platform::{CpuClock, WorkerPool, observe_disk_waits};
+use meterchain_platform::{CpuClock, DelayKind, WorkerPool, observe_disk_waits};
 use meterchain_testkit::Step::{self, *};
 use meterchain_testkit::{TestChain, create_steady_clocks};
 use meterchain_types::{ErrorCode, Hash, Rules, Transaction};
@@ -485,26 +485,42 @@ fn known_issue_reads_beyond_the_longest_extension_cancel_a_draw() {
 
 #[test]
 fn long_run_within_its_limit_reports_a_delay_only_after_a_draw() {
-    let chain = create_chain_with_rules(Rules::LATEST, 1_000);
-    let scripts: [&[Step]; 3] = [
-        &[Reserve(200_000_000), Draw(1), Loop(500_000)],
+    let scripts: [&[Step]; 5] = [
+        &[Reserve(20_000_000), Draw(1), Loop(500_000)],
+        &[Reserve(200_000_000), Draw(1), Loop(100_000)],
         &[Reserve(200_000_000), Loop(500_000)],
+        &[Reserve(20_000_000), Draw(1), Loop(100_000)],
         &[Reserve(200_000_000), Draw(1)],
     ];
-    let results = scripts.map(|script| {
-        let has_reported = Rc::new(Cell::new(false));
-        let flag = has_reported.clone();
-        let (calls, mut builder) = ([sign_script(&chain, script, 200_000)], chain.start_block());
-        let report = observe_disk_waits(
-            move || flag.set(true),
-            || builder.execute_batch(&calls, TrialLimit::NONE, |_| false),
-        );
-        (
-            report.unwrap().entries[0].receipt.error_code,
-            has_reported.get(),
-        )
-    });
-    assert_eq!(results, [(None, true), (None, false), (None, false)]);
+    let results = scripts.map(has_reported_delay);
+    assert_eq!(results, [true, true, false, false, false]);
+}
+
+/// At 0.05 cores, 16 ms of a run take 320 ms. Voters end a view sooner if its leader is stopped and has
+/// requested no extension.
+#[test]
+#[should_panic(expected = "known issue: a CPU limit can stop a draw that has no extension")]
+fn known_issue_draw_with_a_smaller_reservation_extends_its_view_before_16_ms() {
+    let has_reported = |fuel| has_reported_delay(&[Reserve(fuel), Draw(1), Loop(100_000)]);
+    assert!(has_reported(100_000_000));
+    assert!(
+        has_reported(90_000_000),
+        "known issue: a CPU limit can stop a draw that has no extension"
+    );
+}
+
+/// Runs `script`, which must succeed, on a clock that advances by 1 ms at each reading.
+fn has_reported_delay(script: &[Step]) -> bool {
+    let chain = create_chain_with_rules(Rules::LATEST, 1_000);
+    let has_reported = Rc::new(Cell::new(false));
+    let flag = has_reported.clone();
+    let (calls, mut builder) = ([sign_script(&chain, script, 200_000)], chain.start_block());
+    let report = observe_disk_waits(
+        move |kind| flag.set(kind == DelayKind::LongRun),
+        || builder.execute_batch(&calls, TrialLimit::NONE, |_| false),
+    );
+    assert_eq!(report.unwrap().entries[0].receipt.error_code, None);
+    has_reported.get()
 }
 
 /// After a restart, each row's page must be decoded and hashed, although no read waits for the disk.

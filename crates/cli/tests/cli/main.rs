@@ -34,7 +34,6 @@ mod proxies;
 #[cfg(target_os = "linux")]
 mod relay_port;
 mod s3_server;
-mod slow_draws;
 mod snapshot_sync;
 mod support;
 mod tls;

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use commonware_p2p::Recipients;
 use meterchain_leader::timing::{BEACON_INTERVAL, STORE_TIME};
+use meterchain_platform::DelayKind;
 
 use super::Turns;
 use crate::control::{Body, ControlSender};
@@ -19,7 +20,7 @@ pub(super) struct BuildDelay {
     pub view: u64,
     /// The first wait of the current step.
     step_wait_time: Option<SystemTime>,
-    /// Whether a step has lasted for a [`BEACON_INTERVAL`] after its first wait.
+    /// Whether a step has lasted for a [`BEACON_INTERVAL`] after its first wait, or had a long run.
     is_delayed: bool,
     /// When the requests for an extension end.
     end_time: SystemTime,
@@ -35,7 +36,9 @@ impl BuildDelay {
         }
     }
 
-    pub fn record_wait(&mut self, now: SystemTime) {
+    pub fn record_wait(&mut self, kind: DelayKind, now: SystemTime) {
+        // A CPU limit can stop the whole process at any time after a long run has used its share.
+        self.is_delayed |= kind == DelayKind::LongRun;
         self.step_wait_time.get_or_insert(now);
         self.end_time = now + READ_TIMEOUT;
     }
@@ -85,8 +88,8 @@ impl BuildTracker {
             return step();
         };
         let (observed_turns, view) = (turns.clone(), self.view);
-        let record_wait = move || {
-            observed_turns.update(|monitor, now| monitor.record_disk_wait(view, now));
+        let record_wait = move |kind| {
+            observed_turns.update(|monitor, now| monitor.record_disk_wait(view, kind, now));
             observed_turns.work_starts.notify_one();
         };
         let result = meterchain_platform::observe_disk_waits(record_wait, step);

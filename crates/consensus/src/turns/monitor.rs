@@ -13,13 +13,16 @@ use meterchain_leader::timing::{
     BEACON_AGE_MARGIN, CERTIFICATION_TIMEOUT, COSTLY_VIEW_DURATION, EXTENSION_TIME,
     LATE_VOTE_DELAY, LEADER_TIMEOUT, MAX_EXTENDED_VIEW_TIME, SLOT,
 };
-use meterchain_types::EpochConfig;
+use meterchain_platform::DelayKind;
+use meterchain_types::{EpochConfig, Name};
 
 use super::extension::BuildDelay;
 use super::reputation::{ProducerReport, Reputation, SkipReason};
 
 /// Messages are kept for this many views on either side of the current one.
 const VIEW_WINDOW: u64 = 16;
+/// The time for each byte of an announced chunk: that of four copies at 2 Mbit/s.
+const TRANSFER_TIME_PER_BYTE: Duration = Duration::from_micros(16);
 
 /// When and why the current view ends, unless the leader makes progress first. Without a reason,
 /// a probe is due instead.
@@ -38,6 +41,9 @@ struct ViewRecord {
     are_votes_rated: bool,
     /// Whether the block is this producer's own, and too small.
     is_block_small: bool,
+    /// The leader's latest request for more time, which can precede the view. For an announced chunk,
+    /// it is the time by which that should have arrived.
+    request_time: Option<SystemTime>,
 }
 
 /// A request to all peers, made while the leader was overdue.
@@ -126,7 +132,7 @@ impl TurnMonitor {
         self.views.retain(|&other, _| other + VIEW_WINDOW >= view);
         self.rate_votes(now);
         if let Some(turn) = self.turn.take() {
-            self.rate_duration(&turn);
+            self.rate_duration(&turn, now);
             self.update_view_timeout(&turn, now);
         }
         // After `f` attempts the engine's timeouts apply, so a network that is slow as a whole advances.
@@ -152,6 +158,11 @@ impl TurnMonitor {
             extension_time: None,
             work_time: None,
         });
+        // A CPU limit or a thin link can keep the leader from repeating the request of its draft.
+        let request_time = self.views.get(&view).and_then(|record| record.request_time);
+        if let Some(time) = request_time.filter(|time| now < *time + EXTENSION_TIME) {
+            self.extend_turn(time);
+        }
     }
 
     /// Returns whether this producer should decline `view` because its peers skip it.
@@ -182,22 +193,58 @@ impl TurnMonitor {
     /// Records a request of `sender` for more time in `view`. A voter's request matters because a
     /// producer that has skipped the leader counts only towards a nullification.
     pub fn record_extension(&mut self, sender: usize, view: u64, now: SystemTime) {
-        if let Some(turn) = &mut self.turn
+        if self.epoch.get_leader_index(view) == Some(sender) {
+            self.record_request(view, Duration::ZERO, now);
+        } else if let Some(turn) = &self.turn
             && turn.view == view
-            && (sender == turn.leader
-                || turn.is_overdue(now) && (turn.has_proposal || turn.leader == self.own_index))
+            && turn.is_overdue(now)
+            && (turn.has_proposal || turn.leader == self.own_index)
         {
-            turn.extension_time = Some(now);
+            self.extend_turn(now);
+        }
+    }
+
+    /// Records that the leader of `view` starts to send a chunk of `byte_count` bytes, which delays its
+    /// further requests. `sender` is `None` for this producer.
+    pub fn record_transfer(
+        &mut self,
+        sender: Option<Name>,
+        view: u64,
+        byte_count: u32,
+        now: SystemTime,
+    ) {
+        let leader = self.epoch.get_leader(view).map(|leader| leader.name);
+        if sender.is_none() || sender == leader {
+            self.record_request(view, TRANSFER_TIME_PER_BYTE * byte_count, now);
+        }
+    }
+
+    fn record_request(&mut self, view: u64, transfer_time: Duration, now: SystemTime) {
+        let Some(record) = self.get_view_record(view) else {
+            return;
+        };
+        let time = (record.request_time.unwrap_or(now).max(now) + transfer_time)
+            .min(now + MAX_EXTENDED_VIEW_TIME);
+        record.request_time = Some(time);
+        if self.turn.as_ref().is_some_and(|turn| turn.view == view) {
+            self.extend_turn(time);
+        }
+    }
+
+    /// Makes the current view last for [`EXTENSION_TIME`] after `time`.
+    fn extend_turn(&mut self, time: SystemTime) {
+        if let Some(turn) = &mut self.turn {
+            turn.extension_time = turn.extension_time.max(Some(time));
             self.extension_start_time.get_or_insert(turn.entry_time);
             // The requests replace the beacons, whose short limit would end long turns more often.
             turn.beacon_time = None;
         }
     }
 
-    /// Records that this producer's block for `view` starts to wait for the disk.
-    pub(super) fn record_disk_wait(&mut self, view: u64, now: SystemTime) {
+    /// Records that this producer's block for `view` is delayed.
+    pub(super) fn record_disk_wait(&mut self, view: u64, kind: DelayKind, now: SystemTime) {
         self.build_delay.take_if(|delay| delay.view != view);
-        (self.build_delay.get_or_insert(BuildDelay::new(view, now))).record_wait(now);
+        (self.build_delay.get_or_insert(BuildDelay::new(view, now))).record_wait(kind, now);
     }
 
     pub(super) fn get_build_delay(&mut self, view: u64) -> Option<&mut BuildDelay> {
@@ -314,9 +361,9 @@ impl TurnMonitor {
 
     /// Skips the leader of `turn` for one rotation per slot of its extension, so that `f` leaders
     /// that prolong their views take only a part of the time.
-    fn rate_duration(&mut self, turn: &Turn) {
+    fn rate_duration(&mut self, turn: &Turn, now: SystemTime) {
         if let Some(end_time) = turn.work_time.max(turn.extension_time)
-            && let Ok(delay) = (end_time.min(turn.get_latest_end()))
+            && let Ok(delay) = (end_time.min(now).min(turn.get_latest_end()))
                 .duration_since(turn.entry_time + CERTIFICATION_TIMEOUT)
         {
             let rotation_count = delay.div_duration_f64(SLOT) as u64;
@@ -400,7 +447,7 @@ impl TurnMonitor {
         if is_costly && turn.may_expire && record.notarization_time.is_none() {
             self.reputation.record_failure(turn.leader, view);
         }
-        self.rate_duration(&turn);
+        self.rate_duration(&turn, now);
         self.update_view_timeout(&turn, now);
         Some((turn.leader, reason))
     }

@@ -2,6 +2,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use meterchain_platform::DelayKind;
 use meterchain_types::{EpochConfig, Producer, Version};
 
 use super::{SkipReason, TurnMonitor};
@@ -232,6 +233,51 @@ fn only_the_leader_extends_a_view_without_a_proposal_and_only_up_to_the_limit() 
             (sender == 0, get_time(expected_ms))
         );
     }
+}
+
+#[test]
+fn recent_request_of_the_leader_extends_a_view_that_starts_after_it() {
+    for (sender, age_ms, expected_ms) in [(1, 100, Some(900)), (2, 100, None), (1, 1_000, None)] {
+        let mut fixture = Fixture::new();
+        (fixture.monitor).record_extension(sender, fixture.view + 1, fixture.now);
+        fixture.now += Duration::from_millis(age_ms);
+        fixture.monitor.enter_view(fixture.view + 1, fixture.now);
+        let (expiry, deadline) = fixture.monitor.extend_timeouts(fixture.now, fixture.now);
+        let remaining_ms = deadline.duration_since(fixture.now).unwrap().as_millis();
+        assert_eq!(expiry.is_none().then_some(remaining_ms), expected_ms);
+    }
+}
+
+#[test]
+fn long_run_requests_an_extension_at_once() {
+    for (kind, expected_count) in [(DelayKind::DiskWait, 0), (DelayKind::LongRun, 1)] {
+        let Fixture {
+            mut monitor,
+            now,
+            view,
+        } = Fixture::new();
+        monitor.record_disk_wait(view, kind, now);
+        assert_eq!(monitor.poll_extension(now).unwrap().len(), expected_count);
+    }
+}
+
+#[test]
+fn announced_chunks_extend_a_view_by_their_size_and_cost_no_turn_if_they_arrive_early() {
+    let mut fixture = Fixture::new();
+    let (leader, other) = ("producer".parse().ok(), "other".parse().ok());
+    for (sender, byte_count, expected_ms) in [
+        (other, 50_000, 850),
+        (leader, 50_000, 1_800),
+        (leader, 50_000, 2_600),
+        (leader, u32::MAX, 4_000),
+    ] {
+        let get_time = |time_ms| fixture.now + Duration::from_millis(time_ms);
+        (fixture.monitor).record_transfer(sender, fixture.view, byte_count, fixture.now);
+        let (_, deadline) = fixture.monitor.extend_timeouts(get_time(850), fixture.now);
+        assert_eq!(deadline, get_time(expected_ms));
+    }
+    fixture.finalize_view(&[]);
+    assert_eq!(fixture.count_turns(8, |_| Vec::new())[..2], [8, 8]);
 }
 
 #[test]

@@ -6,9 +6,10 @@ mod lane;
 mod slow_draws;
 mod throttle;
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
-use meterchain_chain::{ReplayObserver, RunCost};
+use meterchain_chain::{ChainState, ReplayObserver, RunCost};
 use meterchain_types::{
     Block, BlockEntry, EpochConfig, ErrorCode, Input, Name, Outcome, Refusal, ResourceCost,
     SignedTransaction,
@@ -38,7 +39,7 @@ pub struct Costs {
     pub(crate) accounts: Accounts,
     pub(crate) slow_draws: SlowDraws,
     throttle: Throttle,
-    slot: u64,
+    pub(crate) slot: u64,
     producer_count: u64,
 }
 
@@ -63,13 +64,13 @@ impl CostLedger {
         self.0.write()
     }
 
-    /// Ages the accounts, and records the rejections of the final `block`.
-    pub fn apply_final(&self, block: &Block, epoch: &EpochConfig) {
-        let mut costs = self.write_costs();
+    /// Ages the accounts, and records the rejections of the final `block`, which results in `state`.
+    pub fn apply_final(&self, block: &Block, state: &ChainState) {
+        let (mut costs, epoch) = (self.write_costs(), &state.epoch);
         if block.header.height.is_multiple_of(DECAY_PERIOD) {
             costs.accounts.apply_decay();
         }
-        costs.slow_draws.apply_block();
+        costs.slow_draws.apply_block(state);
         costs.throttle.apply_final(block, epoch);
         (costs.slot, costs.producer_count) = (block.header.slot, epoch.producers.len() as u64);
     }
@@ -143,7 +144,7 @@ impl Costs {
 
     /// Returns the position of `transaction` in the queue of `lane`.
     pub fn estimate_cost(&self, transaction: &SignedTransaction, lane: Lane) -> Estimate {
-        (self.accounts.get_forecast(transaction)).estimate_cost(transaction, lane)
+        (self.accounts.get_forecast(transaction)).estimate_cost(transaction, lane, self.slot)
     }
 
     /// Returns whether any sender can be throttled.
@@ -159,14 +160,26 @@ impl Costs {
 
 impl Forecast {
     /// Outside the light lane, paid runs count as equal until they are measured, so that a large
-    /// transaction is not overtaken for ever.
-    pub(crate) fn estimate_cost(&self, transaction: &SignedTransaction, lane: Lane) -> Estimate {
+    /// transaction is not overtaken for ever. Equal throttled senders get another order in each
+    /// `slot`, because every leader would otherwise try the same few of them.
+    pub(crate) fn estimate_cost(
+        &self,
+        transaction: &SignedTransaction,
+        lane: Lane,
+        slot: u64,
+    ) -> Estimate {
+        const MAX_TIEBREAK_NS: u64 = 1_000;
         let byte_count = transaction.as_bytes().len() as u64;
         Estimate {
             initial_ns: self.sender_used_ns,
             cost_ns: match lane {
                 Lane::Light => self.light_cost_ns + compute_byte_cost_ns(byte_count),
-                _ => MAX_LIGHT_COST_NS + self.action_lost_ns,
+                Lane::Heavy => MAX_LIGHT_COST_NS + self.action_lost_ns,
+                Lane::Uncharged => {
+                    let hash = BuildHasherDefault::<DefaultHasher>::new()
+                        .hash_one((slot, transaction.sender));
+                    MAX_LIGHT_COST_NS + self.action_lost_ns + hash % MAX_TIEBREAK_NS
+                }
             },
         }
     }

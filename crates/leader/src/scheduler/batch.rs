@@ -71,8 +71,8 @@ impl Batch {
     ) -> Result<ExecutedBatch, LocalFault> {
         let remaining_fuel = builder.get_usage().remaining_fuel;
         let limit = match self.queue {
-            Queue::Proven | Queue::Unproven => Some(LIGHT_LIMIT),
-            Queue::Heavy | Queue::Uncharged => {
+            Queue::Proven | Queue::Unproven | Queue::Uncharged => Some(LIGHT_LIMIT),
+            Queue::Heavy | Queue::UnchargedHeavy => {
                 compute_heavy_limit(time_until_seal, remaining_fuel, self.reputation)
             }
         };

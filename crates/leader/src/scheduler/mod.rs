@@ -20,8 +20,8 @@ use self::limits::{
 };
 use self::parking::{MAX_PARK_COUNT, ParkingLot};
 use crate::cost::{
-    ActionKey, Charge, CostLedger, Costs, Lane, MAX_LIGHT_COST_NS, MIN_RECORDED_NS, Standing,
-    compute_byte_cost_ns, get_action_key,
+    ActionKey, Charge, CostLedger, Costs, Forecast, Lane, MAX_LIGHT_COST_NS, MIN_RECORDED_NS,
+    Standing, compute_byte_cost_ns, get_action_key,
 };
 use crate::fair_queue::FairQueue;
 use crate::timing::STEP_TIME;
@@ -29,12 +29,14 @@ use crate::timing::STEP_TIME;
 const MAX_BATCH_COUNT: usize = 1_024;
 /// A sender's light runs beyond this usage count as [`Share::Excess`].
 const SENDER_SHARE_NS: u64 = 25_000_000;
-/// The limit of [`Share::Heavy`], [`Share::Excess`], [`Share::Uncharged`] and overruns together, in time
+/// The limit of [`Share::Heavy`], [`Share::Excess`], the uncharged lane and overruns together, in time
 /// and as a fraction of the block's budgets. Voters at half of the leader's speed finish in time.
 const MAX_RESTRICTED_NS: u64 = 200_000_000;
 const MAX_RESTRICTED_FRACTION: f64 = 0.5;
 const MAX_UNCHARGED_NS: u64 = 5_000_000;
 const MAX_UNCHARGED_FRACTION: f64 = 0.01;
+/// The limit of the uncharged lane's abandoned light runs, which no voter replays.
+const MAX_UNCHARGED_TRIAL_NS: u64 = 24_000_000;
 /// Unproven and heavy candidates get one part in this many, even while proven ones wait.
 const MIN_SHARE_DIVISOR: u64 = 8;
 /// Once light runs have overrun by this much in a block, suspects get no light run.
@@ -69,23 +71,30 @@ pub struct BlockRoom {
     pub max_deployment_bytes: u64,
 }
 
-/// The lanes, with the light one divided by [`Standing`].
+/// The lanes, with the light one divided by [`Standing`] and the uncharged one by the runs' limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Queue {
     Proven,
     Unproven,
     Heavy,
     Uncharged,
+    UnchargedHeavy,
 }
 
 impl Queue {
-    const ALL: [Self; 4] = [Self::Proven, Self::Unproven, Self::Heavy, Self::Uncharged];
+    const ALL: [Self; 5] = [
+        Self::Proven,
+        Self::Unproven,
+        Self::Heavy,
+        Self::Uncharged,
+        Self::UnchargedHeavy,
+    ];
 
     fn get_lane(self) -> Lane {
         match self {
             Self::Proven | Self::Unproven => Lane::Light,
             Self::Heavy => Lane::Heavy,
-            Self::Uncharged => Lane::Uncharged,
+            Self::Uncharged | Self::UnchargedHeavy => Lane::Uncharged,
         }
     }
 }
@@ -99,6 +108,7 @@ enum Share {
     Excess,
     Heavy,
     Uncharged,
+    UnchargedHeavy,
 }
 
 /// The candidates for one block, and what each sender and lane has used of it.
@@ -109,8 +119,10 @@ pub struct Scheduler {
     /// The time of the latest [`Self::take_batch`].
     time_until_seal: Duration,
     /// By [`Share`].
-    used_ns: [u64; 5],
-    used_fractions: [f64; 5],
+    used_ns: [u64; 6],
+    used_fractions: [f64; 6],
+    /// The cost of the abandoned runs of [`Queue::Uncharged`], which `used_ns` omits.
+    uncharged_trial_ns: u64,
     /// The cost of the light runs of at least [`MIN_RECORDED_NS`].
     long_runs_ns: u64,
     /// The cost of the light runs that overran.
@@ -141,17 +153,35 @@ struct Queues {
 
 impl Queues {
     fn push_candidate(&mut self, costs: &Costs, lane: Lane, candidate: Candidate) {
-        if costs.slow_draws.is_postponed(&candidate.transaction) {
-            return;
-        }
         let forecast = costs.accounts.get_forecast(&candidate.transaction);
         let queue = match lane {
             Lane::Light if forecast.standing == Standing::Proven => Queue::Proven,
             Lane::Light => Queue::Unproven,
             Lane::Heavy => Queue::Heavy,
-            Lane::Uncharged => Queue::Uncharged,
+            Lane::Uncharged => match Lane::classify_size(&candidate.transaction) {
+                Lane::Light => Queue::Uncharged,
+                _ => Queue::UnchargedHeavy,
+            },
         };
-        let estimate = forecast.estimate_cost(&candidate.transaction, lane);
+        self.push_to_queue(costs, queue, forecast, candidate);
+    }
+
+    fn push_uncharged_heavy(&mut self, costs: &Costs, candidate: Candidate) {
+        let forecast = costs.accounts.get_forecast(&candidate.transaction);
+        self.push_to_queue(costs, Queue::UnchargedHeavy, forecast, candidate);
+    }
+
+    fn push_to_queue(
+        &mut self,
+        costs: &Costs,
+        queue: Queue,
+        forecast: Forecast,
+        candidate: Candidate,
+    ) {
+        if costs.slow_draws.is_postponed(&candidate.transaction) {
+            return;
+        }
+        let estimate = forecast.estimate_cost(&candidate.transaction, queue.get_lane(), costs.slot);
         let sender = candidate.transaction.sender;
         let rank = self.holder_counts.entry(candidate.holder).or_default();
         *rank += 1;
@@ -174,6 +204,7 @@ impl Scheduler {
             time_until_seal: Duration::ZERO,
             used_ns: Default::default(),
             used_fractions: Default::default(),
+            uncharged_trial_ns: 0,
             long_runs_ns: 0,
             overrun_ns: 0,
             included_overrun_ns: 0,
@@ -241,7 +272,7 @@ impl Scheduler {
         if let Some(batch) = self.take_parked_batch(room) {
             return Some(batch);
         }
-        let [proven_ns, unproven_ns, excess_ns, heavy_ns, _] = self.used_ns;
+        let [proven_ns, unproven_ns, excess_ns, heavy_ns, ..] = self.used_ns;
         let is_owed = |used_ns: u64| used_ns * (MIN_SHARE_DIVISOR - 1) <= proven_ns;
         let sources = [
             (Queue::Heavy, Share::Heavy, is_owed(heavy_ns)),
@@ -253,25 +284,40 @@ impl Scheduler {
             (Queue::Unproven, Share::Excess, true),
             (Queue::Heavy, Share::Heavy, true),
             (Queue::Uncharged, Share::Uncharged, true),
+            (Queue::UnchargedHeavy, Share::UnchargedHeavy, true),
         ];
         let mut sources = sources.into_iter().filter(|(_, _, is_due)| *is_due);
-        sources.find_map(|(queue, share, _)| match queue.get_lane() {
-            Lane::Light => self.take_light_batch(queue, share, room),
-            _ => self.take_heavy_batch(queue, share, room),
+        sources.find_map(|(queue, share, _)| match queue {
+            Queue::Proven | Queue::Unproven => self.take_light_batch(queue, share, room),
+            Queue::Uncharged => self.take_uncharged_batch(room),
+            Queue::Heavy | Queue::UnchargedHeavy => self.take_heavy_batch(queue, share, room),
         })
     }
 
     fn is_exhausted(&self, share: Share) -> bool {
-        let [_, _, excess_ns, heavy_ns, uncharged_ns] = self.used_ns;
-        let [_, _, excess, heavy, uncharged] = self.used_fractions;
+        let [
+            _,
+            _,
+            excess_ns,
+            heavy_ns,
+            mut uncharged_ns,
+            uncharged_heavy_ns,
+        ] = self.used_ns;
+        let [_, _, excess, heavy, mut uncharged, uncharged_heavy] = self.used_fractions;
+        // One heavy run must not close the uncharged lane for the light calls that arrive after it.
+        let counts_heavy_runs = share != Share::Uncharged;
+        if counts_heavy_runs {
+            uncharged_ns += uncharged_heavy_ns;
+            uncharged += uncharged_heavy;
+        }
         let is_restricted_exhausted =
             excess_ns + heavy_ns + uncharged_ns + self.included_overrun_ns >= MAX_RESTRICTED_NS
                 || excess + heavy + uncharged >= MAX_RESTRICTED_FRACTION
-                || self.is_out_of_fuel;
+                || counts_heavy_runs && self.is_out_of_fuel;
         match share {
             Share::Proven | Share::Unproven => false,
             Share::Excess | Share::Heavy => is_restricted_exhausted,
-            Share::Uncharged => {
+            Share::Uncharged | Share::UnchargedHeavy => {
                 is_restricted_exhausted
                     || uncharged_ns >= MAX_UNCHARGED_NS
                     || uncharged >= MAX_UNCHARGED_FRACTION
@@ -358,6 +404,36 @@ impl Scheduler {
         })
     }
 
+    /// A sender's past rejections do not bound its next one, so each call starts with a light run.
+    fn take_uncharged_batch(&mut self, room: &BlockRoom) -> Option<Batch> {
+        let (queue, share) = (Queue::Uncharged, Share::Uncharged);
+        let max_read_count = MAX_READ_COUNT.saturating_sub(self.parking_lot.get_read_count());
+        if max_read_count == 0
+            || self.is_awaiting_parent
+            || self.is_exhausted(share)
+            || self.uncharged_trial_ns >= MAX_UNCHARGED_TRIAL_NS
+        {
+            return None;
+        }
+        let costs = self.ledger.read_costs();
+        loop {
+            let item = self.queues.items[queue as usize].pop()?;
+            let forecast = costs.accounts.get_forecast(&item.candidate.transaction);
+            if forecast.standing != Standing::Suspect || has_time_for_suspect(room.time_until_seal)
+            {
+                return Some(Batch {
+                    queue,
+                    share,
+                    reputation: Reputation::default(),
+                    max_read_count,
+                    start_share: room.used_share,
+                    items: vec![item],
+                });
+            }
+            self.queues.push_uncharged_heavy(&costs, item.candidate);
+        }
+    }
+
     fn take_heavy_batch(&mut self, queue: Queue, share: Share, room: &BlockRoom) -> Option<Batch> {
         let limit = compute_heavy_limit(
             room.time_until_seal,
@@ -382,7 +458,7 @@ impl Scheduler {
                     || is_too_large(&item.candidate)
             })?;
             let transaction = &item.candidate.transaction;
-            if is_too_large(&item.candidate) {
+            if is_too_large(&item.candidate) || costs.slow_draws.is_postponed(transaction) {
                 continue;
             }
             let forecast = costs.accounts.get_forecast(transaction);
@@ -395,7 +471,7 @@ impl Scheduler {
                     item.estimate_ns,
                     0,
                 );
-                (self.queues).push_candidate(&costs, Lane::Uncharged, item.candidate);
+                self.queues.push_uncharged_heavy(&costs, item.candidate);
             } else if !forecast.is_suspended {
                 return Some(Batch {
                     queue,
@@ -440,7 +516,10 @@ impl Scheduler {
             &mut self.queues.items[batch.queue as usize],
         );
         items.correct_cost(&transaction.sender, item.estimate_ns, cost_ns);
-        self.used_ns[batch.share as usize] += cost_ns;
+        match (batch.queue, status) {
+            (Queue::Uncharged, RunStatus::Abandoned(_)) => self.uncharged_trial_ns += cost_ns,
+            _ => self.used_ns[batch.share as usize] += cost_ns,
+        }
         if run.report.cost.has_drawn {
             self.draw_wait_time += Duration::from_nanos(run.report.cost.waited_ns);
             costs
@@ -508,6 +587,9 @@ impl Scheduler {
             }
             RunStatus::Abandoned(_) if is_light => {
                 (self.queues).push_candidate(costs, Lane::Heavy, item.candidate.clone());
+            }
+            RunStatus::Abandoned(_) if batch.queue == Queue::Uncharged => {
+                (self.queues).push_uncharged_heavy(costs, item.candidate.clone());
             }
             RunStatus::RejectionShareExhausted => {
                 if let Some(error_code) = run.report.error_code {

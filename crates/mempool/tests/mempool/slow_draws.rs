@@ -7,7 +7,7 @@ use std::time::Duration;
 use meterchain_chain::{ReplayObserver, RunCost};
 use meterchain_mempool::MempoolConfig;
 use meterchain_platform::CpuClock;
-use meterchain_types::ErrorCode;
+use meterchain_types::{CallId, ErrorCode, SystemAction};
 
 use crate::fixture::*;
 
@@ -106,24 +106,104 @@ fn repeated_hangs_of_single_reads_suspend_no_action() {
     assert_eq!(entry_counts.sum::<usize>(), 4);
 }
 
-/// Each run is long enough to extend its view, and takes twice what a block repays of a sender's debt.
+/// Each run takes 31 ms, which is what a block repays of a sender's debt, and `factor` times as much real time.
+struct LimitedCpuClock {
+    reading_count: AtomicU64,
+    factor: u64,
+}
+
+impl CpuClock for LimitedCpuClock {
+    fn thread_cpu_ns(&self) -> u64 {
+        0
+    }
+
+    fn monotonic_ns(&self) -> u64 {
+        u64::from(self.reading_count.load(Ordering::Relaxed) > 10) * 31_000_000 * self.factor
+    }
+
+    fn work_ns(&self) -> u64 {
+        u64::from(self.reading_count.fetch_add(1, Ordering::Relaxed) >= 10) * 31_000_000
+    }
+}
+
 #[test]
-#[should_panic(expected = "known issue: long draws extend views without a limit")]
-fn known_issue_repeated_long_draws_postpone_their_sender() {
+fn repeated_long_draws_postpone_their_sender_only_under_a_cpu_limit() {
+    for (factor, expected_count) in [(1, 40), (2, 40), (4, 14)] {
+        let mut node = TestNode::new(MempoolConfig::default(), 6_000);
+        let entry_counts = (0..40).map(|_| {
+            if node.mempool.get_status().pending_count == 0 {
+                submit_pending(&node, &node.sign_unlimited([0], "large_draw"));
+            }
+            node.clocks.cpu = Arc::new(LimitedCpuClock {
+                reading_count: 0.into(),
+                factor,
+            });
+            node.produce_block().entries.len()
+        });
+        assert_eq!(entry_counts.sum::<usize>(), expected_count, "{factor}");
+    }
+}
+
+#[test]
+fn repeated_long_draws_of_a_replay_postpone_their_sender() {
     let mut node = TestNode::new(MempoolConfig::default(), 6_000);
     let cost = RunCost {
-        elapsed_ns: 62_000_000,
-        has_drawn: true,
+        elapsed_ns: 20_000_000,
+        stopped_ns: 42_000_000,
         ..RunCost::default()
     };
-    let is_postponed = (0..40).any(|_| {
+    assert!((0..40).any(|_| {
         submit_pending(&node, &node.sign_unlimited([0], "small_draw"));
         let block = node.produce_block();
         (node.mempool.get_cost_ledger()).record_runs(&block.entries, &[cost]);
         block.entries.is_empty()
+    }));
+}
+
+/// `play` draws, and then calls `trap` of the contract that its arguments name.
+const DEBTOR_CONTRACT: &str = r#"(module
+    (import "meterchain" "read_args" (func $read_args (param i32 i32) (result i32)))
+    (import "meterchain" "reserve_fuel" (func $reserve_fuel (param i64)))
+    (import "meterchain" "draw_random" (func $draw_random (param i32 i32)))
+    (import "meterchain" "call_contract" (func $call_contract (param i32 i32 i32 i32 i32 i32) (result i32)))
+    (memory (export "memory") 1)
+    (data (i32.const 64) "trap")
+    (func (export "play")
+        (call $reserve_fuel (i64.const 2000000))
+        (call $draw_random (i32.const 32) (i32.const 8))
+        (drop (call $call_contract (i32.const 0) (call $read_args (i32.const 0) (i32.const 32))
+            (i32.const 64) (i32.const 4) (i32.const 0) (i32.const 0)))))"#;
+
+#[test]
+fn slow_retry_postpones_only_the_retries_of_its_callee() {
+    let mut node = TestNode::with_genesis(MempoolConfig::default(), |genesis| {
+        genesis.contracts.last_mut().unwrap().code = wat::parse_str(DEBTOR_CONTRACT).unwrap();
     });
-    assert!(
-        is_postponed,
-        "known issue: long draws extend views without a limit"
-    );
+    let draws = ["player1", "player2"].map(|callee| {
+        node.sign_modified(0, |body| {
+            (body.args, body.max_cpu_us) = (callee.into(), 50_000)
+        })
+    });
+    node.finalize_block(node.build_block(&node.final_state, 1, &draws));
+    let sign_retry = |node: &TestNode, player, index: usize| {
+        let id = CallId::new(draws[index].id(), 0);
+        node.sign_system_action(player, &SystemAction::RetryCall { id }, 50_000)
+    };
+    let cost = RunCost {
+        waited_ns: 30_000_000_000,
+        ..RunCost::default()
+    };
+    for player in [10, 11] {
+        submit_pending(&node, &[sign_retry(&node, player, 0)]);
+        let block = node.produce_block();
+        assert_eq!(
+            block.entries[0].receipt.error_code,
+            Some(ErrorCode::Unreachable)
+        );
+        (node.mempool.get_cost_ledger()).record_runs(&block.entries, &[cost]);
+    }
+    let retries = [0, 1].map(|index| sign_retry(&node, 12 + index, index));
+    submit_pending(&node, &retries);
+    node.produce_block();
+    assert_eq!(node.submit_batch(&retries), ["pending", "final"]);
 }

@@ -124,11 +124,7 @@ fn is_executed_after_backlog(group_args_length: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a light call expires behind heavy overflows")]
-fn known_issue_heavy_overflows_make_no_call_of_another_throttled_sender_expire() {
+fn heavy_overflows_make_no_call_of_another_throttled_sender_expire() {
     assert!(is_executed_after_backlog(1));
-    assert!(
-        is_executed_after_backlog(2),
-        "known issue: a light call expires behind heavy overflows"
-    );
+    assert!(is_executed_after_backlog(2));
 }

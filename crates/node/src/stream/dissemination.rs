@@ -5,7 +5,7 @@
 //! independent routes, neither of which is noticeably longer than the direct one. A leader without
 //! two such relays sends to the other regions itself or, if they are many, takes distant relays.
 //!
-//! A chunk with a large transaction is divided among all producers instead, since the copies that
+//! A chunk with a large transaction or receipt is divided among all producers instead, since the copies that
 //! one relay sends would outlast the view on a thin link.
 
 use std::ops::Range;
@@ -24,7 +24,7 @@ const MIN_RELAYED_CHUNK_BYTES: usize = 4 << 10;
 /// A smaller chunk goes to each of many distant peers, since a distant relay would delay it. The
 /// chunks just before the seal are that small, unless the load is high.
 const MIN_DISTANTLY_RELAYED_CHUNK_BYTES: usize = 16 << 10;
-/// A chunk with a larger transaction is sent in fragments.
+/// A chunk with a larger transaction or receipt is sent in fragments.
 pub(super) const MAX_UNFRAGMENTED_TRANSACTION_BYTES: usize = 64 << 10;
 const MIN_FRAGMENT_BYTES: usize = 16 << 10;
 

@@ -216,6 +216,9 @@ impl StreamFeedback {
                 let reply = FlowMessage::ProbeReply(self.capacity.lock().storage);
                 send_flow_message(mesh, &[peer], round, reply);
             }
+            FlowMessage::LargeChunk { byte_count } => {
+                (mesh.status).record_transfer(Some(peer), (round.epoch, round.view), byte_count);
+            }
             _ if round != stream.round => {}
             FlowMessage::Report(report) => {
                 stream.reporting_voters.insert(peer);
@@ -258,7 +261,12 @@ impl StreamFeedback {
     }
 }
 
-fn send_flow_message(mesh: &Mesh, recipients: &[Name], round: Round, message: FlowMessage) {
+pub(super) fn send_flow_message(
+    mesh: &Mesh,
+    recipients: &[Name],
+    round: Round,
+    message: FlowMessage,
+) {
     mesh.send_message(
         Channel::Blocks,
         recipients,

@@ -1,25 +1,35 @@
 //! Signs a leader's entries as chunks and sends them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use meterchain_consensus::Channel;
 use meterchain_network::Network;
 use meterchain_platform::{NodeEvent, emit_event};
-use meterchain_types::{BlockEntry, Name, SignedHeader, encode};
+use meterchain_types::{BlockEntry, Input, Name, SignedHeader, encode, get_encoded_length};
 use tracing::debug;
 
 use super::StreamFeedback;
 use super::dissemination::{
     MAX_UNFRAGMENTED_TRANSACTION_BYTES, broadcast_chunk, broadcast_fragments,
 };
+use super::feedback::send_flow_message;
 use crate::peers::Mesh;
-use crate::wire::{BlockMessage, Chunk, ChunkSigner, Round, encode_message};
+use crate::wire::{BlockMessage, Chunk, ChunkSigner, FlowMessage, Round, encode_message};
+
+/// The copies of a smaller receipt do not delay a beacon beyond its age limit at 10 Mbit/s.
+const MIN_ANNOUNCED_RECEIPT_BYTES: usize = 16 << 10;
+/// The time in which every connection writes an announcement. Without it, the copy of the chunk for one
+/// peer precedes the announcement for another on this node's link.
+const ANNOUNCEMENT_TIME: Duration = Duration::from_millis(10);
 
 /// The contents of one chunk.
 pub(super) struct EncodedEntries {
     bytes: Vec<u8>,
     count: usize,
     has_large_transaction: bool,
+    has_draw: bool,
+    max_receipt_bytes: usize,
 }
 
 impl EncodedEntries {
@@ -30,6 +40,13 @@ impl EncodedEntries {
             has_large_transaction: (entries.iter()).any(|entry| {
                 entry.transaction.as_bytes().len() > MAX_UNFRAGMENTED_TRANSACTION_BYTES
             }),
+            has_draw: (entries.iter().flat_map(|entry| &entry.receipt.inputs))
+                .any(|input| matches!(input, Input::Random(_))),
+            max_receipt_bytes: (entries
+                .iter()
+                .map(|entry| get_encoded_length(&entry.receipt)))
+            .max()
+            .unwrap_or(0),
         }
     }
 }
@@ -38,7 +55,9 @@ struct OutgoingChunk {
     chunk: Chunk,
     /// The entries of the stream through this chunk.
     entry_count: usize,
-    has_large_transaction: bool,
+    has_large_entry: bool,
+    /// Whether the size of a receipt can depend on a draw, so that the chunk must not cost the view.
+    needs_announcement: bool,
 }
 
 /// One block's outgoing stream. Nothing is sent before [`Self::release_chunks`].
@@ -50,6 +69,7 @@ pub(crate) struct StreamSender {
     network: Network,
     feedback: StreamFeedback,
     entry_count: usize,
+    has_draw: bool,
     withheld_chunks: Option<Vec<OutgoingChunk>>,
 }
 
@@ -70,20 +90,21 @@ impl StreamSender {
             network,
             feedback,
             entry_count: 0,
+            has_draw: false,
             withheld_chunks: Some(Vec::new()),
         }
     }
 
-    pub fn release_chunks(&mut self) {
+    pub async fn release_chunks(&mut self) {
         for chunk in self.withheld_chunks.take().unwrap_or_default() {
-            self.send_chunk(chunk);
+            self.send_chunk(chunk).await;
         }
     }
 
     /// Sends an empty chunk, which tells the voters to compute the state root while the leader does.
-    pub fn announce_root(&mut self) {
+    pub async fn announce_root(&mut self) {
         if self.signer.chunk_count() > 0 {
-            self.append_chunk(EncodedEntries::new(&[]));
+            self.append_chunk(EncodedEntries::new(&[])).await;
         }
     }
 
@@ -98,28 +119,45 @@ impl StreamSender {
         self.network.publish_stream(message);
     }
 
-    pub(super) fn append_chunk(&mut self, entries: EncodedEntries) {
+    pub(super) async fn append_chunk(&mut self, entries: EncodedEntries) {
         self.entry_count += entries.count;
+        self.has_draw |= entries.has_draw;
         let chunk = OutgoingChunk {
             chunk: (self.signer).sign_encoded(entries.bytes, self.mesh.keys.signing_key()),
             entry_count: self.entry_count,
-            has_large_transaction: entries.has_large_transaction,
+            has_large_entry: entries.has_large_transaction
+                || entries.max_receipt_bytes > MAX_UNFRAGMENTED_TRANSACTION_BYTES,
+            needs_announcement: self.has_draw
+                && entries.max_receipt_bytes >= MIN_ANNOUNCED_RECEIPT_BYTES,
         };
         match &mut self.withheld_chunks {
             Some(chunks) => chunks.push(chunk),
-            None => self.send_chunk(chunk),
+            None => self.send_chunk(chunk).await,
         }
     }
 
-    fn send_chunk(&self, outgoing: OutgoingChunk) {
+    async fn send_chunk(&self, outgoing: OutgoingChunk) {
         let OutgoingChunk {
             chunk,
             entry_count,
-            has_large_transaction,
+            has_large_entry,
+            needs_announcement,
         } = outgoing;
         let (Round { epoch, view }, index) = (self.round, chunk.index);
         let (mesh, peers) = (&self.mesh, &self.peers);
-        let message = (has_large_transaction && self.feedback.can_send_fragments(mesh, peers))
+        if needs_announcement {
+            let byte_count = chunk.entries.len().try_into().unwrap_or(u32::MAX);
+            send_flow_message(
+                mesh,
+                peers,
+                self.round,
+                FlowMessage::LargeChunk { byte_count },
+            );
+            mesh.status.record_transfer(None, (epoch, view), byte_count);
+            emit_event(NodeEvent::ChunkAnnounced);
+            self.feedback.timers.start(ANNOUNCEMENT_TIME).wait().await;
+        }
+        let message = (has_large_entry && self.feedback.can_send_fragments(mesh, peers))
             .then(|| broadcast_fragments(mesh, peers, &self.signer, &chunk))
             .flatten()
             .unwrap_or_else(|| broadcast_chunk(mesh, peers, chunk));

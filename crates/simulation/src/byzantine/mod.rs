@@ -14,6 +14,7 @@ use commonware_codec::{Decode, DecodeExt};
 use commonware_consensus::Viewable;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Certificate, Vote};
+use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256::Digest;
 use commonware_p2p::{Receiver, Recipients, Sender};
@@ -128,7 +129,11 @@ impl ByzantineProducer {
                 Ok((_, bytes)) = certificates.recv() => {
                     let certificate = Certificate::<Scheme, Digest>::decode_cfg(Bytes::from(bytes), &epoch.producers.len()).unwrap();
                     let view = certificate.view().get() + 1;
-                    if view > current_view && epoch.get_leader(view).unwrap().name.as_str() == self.machine.name {
+                    let is_leader = view > current_view && epoch.get_leader(view).unwrap().name.as_str() == self.machine.name;
+                    if is_leader && self.style == VotingStyle::NoFinalize {
+                        let vote = voter.sign_nullify(Round::new(Epoch::new(epoch.epoch), View::new(view)));
+                        vote_sender.clone().send(Recipients::All, vote, true);
+                    } else if is_leader {
                         let turn = Turn { producer: self.clone(), epoch: epoch.clone(), view, scheme: scheme.clone(), votes: vote_sender.clone(), blocks: started.sender.clone() };
                         let awaits_parent = !matches!(certificate, Certificate::Nullification(_));
                         context.child("turn").spawn(move |context| turn.run_attack(context, awaits_parent));
@@ -184,7 +189,10 @@ impl ByzantineProducer {
 
     fn should_respond(&self) -> bool {
         match self.style {
-            VotingStyle::Echo | VotingStyle::LateEcho | VotingStyle::Hostile => true,
+            VotingStyle::Echo
+            | VotingStyle::LateEcho
+            | VotingStyle::NoFinalize
+            | VotingStyle::Hostile => true,
             VotingStyle::SelectiveEcho => self.machine.rng.lock().random(),
             VotingStyle::Silent => false,
         }

@@ -22,6 +22,8 @@ pub enum VotingStyle {
     /// It notarizes only after the peer has voted to nullify, and nullifies a moment later.
     /// When the quorum depends on it, notarized blocks accumulate without becoming final.
     LateEcho,
+    /// It echoes at once, but finalizes no block and declines its turns.
+    NoFinalize,
     /// It answers every vote with nullify votes for that view and the next.
     Hostile,
     /// It signs only its own proposals.
@@ -74,6 +76,9 @@ impl EchoVoter {
                     .insert((peer, proposal.round), proposal);
                 Vec::new()
             }
+            Vote::Notarize(Notarize { proposal, .. }) if self.style == VotingStyle::NoFinalize => {
+                self.approve_proposal(proposal)[..1].to_vec()
+            }
             Vote::Notarize(Notarize { proposal, .. }) => self.approve_proposal(proposal).to_vec(),
             Vote::Nullify(Nullify { round, .. }) => {
                 let proposal = self.postponed_proposals.remove(&(peer, round));
@@ -87,7 +92,7 @@ impl EchoVoter {
         }
     }
 
-    fn sign_nullify(&mut self, round: Round) -> Bytes {
+    pub fn sign_nullify(&mut self, round: Round) -> Bytes {
         let sign_vote =
             || encode_vote(Nullify::sign::<Digest>(&self.scheme, round).map(Vote::Nullify));
         self.nullify_votes

@@ -37,6 +37,13 @@ impl Cluster<'_> {
                     self.submit_timed_call(*index, call);
                 }
             }
+            Fault::LargeReceipt { byte_count } if is_active => {
+                for index in &scheduled.machine_indexes {
+                    let call =
+                        (self.generator).generate_large_receipt(byte_count, head.header.slot);
+                    self.submit_timed_call(*index, call);
+                }
+            }
             Fault::ExpectedHalt => self.checker.lock().is_halt_expected = is_active,
             _ => {}
         }

@@ -1,4 +1,4 @@
-use meterchain_simulation::{Attack, Fault, Scenario, VotingStyle};
+use meterchain_simulation::{Attack, DiskFault, Fault, Scenario, VotingStyle};
 use meterchain_testkit::Forgery;
 use rayon::prelude::*;
 
@@ -57,6 +57,24 @@ fn byzantine_leader_abandons_a_notarized_branch() {
     let has_deep_switch =
         (2..8).any(|depth| report.get_count(&format!("fork_switch.depth_{depth}")) > 0);
     assert!(has_deep_switch, "{:#?}", report.counters);
+}
+
+/// While one honest producer is down, blocks are notarized and not final. Players send 72 MiB meanwhile.
+#[test]
+fn leaders_add_no_transaction_to_64_mib_of_blocks_that_are_not_final() {
+    let mut scenario = Scenario {
+        byzantine_styles: vec![VotingStyle::NoFinalize],
+        capacity_per_second: 150_000,
+        ..Scenario::new(1, 5, 180_000)
+    };
+    scenario.add_fault(2_000, 176_000, [3], Fault::Crash(DiskFault::Kill));
+    for index in 0..800 {
+        let fault = Fault::LargeCall { byte_count: 31_500 };
+        scenario.add_fault(2_000 + index, 1, [1, 2, 4], fault);
+    }
+    let report = run_checked(&scenario);
+    let mebibytes = report.get_count("chain.most_mebibytes_under_a_certificate");
+    assert!((64..=67).contains(&mebibytes), "{:#?}", report.counters);
 }
 
 #[test]
