@@ -11,9 +11,8 @@ client to `remove_key`, and a change without a base is never stale.
 **Fix.** The base of a pause holds `pause_count`. The TypeScript client attaches a base to `remove_key`, and `tx sign`
 to every change but [allowances and quotas](bug-signed-limit-undoes-later-one.md), which also covers an unban and a resumption.
 
-**Cost.** Two more requests for each such change, so `tx sign` needs a node for it. It writes its output at least once
-a second, because a long batch of such lines could otherwise expire before it is written. Of two concurrent pauses,
+**Cost.** [More requests](bug-signed-bans-expire.md) for each such change, so `tx sign` needs a node for it. Of two concurrent pauses,
 the second fails as stale, with the contract paused.
 
 **Test.** `pending_pause_is_stale_after_a_resumption`, `signed_ban_or_pause_undoes_no_later_change`, and "a delayed
-removal does not remove a key that was restored" in `key-changes.test.ts`. No test covers the limit of one second.
+removal does not remove a key that was restored" in `key-changes.test.ts`.

@@ -154,11 +154,11 @@ fn main() -> ExitCode {
     }
 }
 
-/// Exits on a usage error, whose message can quote a URL.
+/// Exits on a usage error, whose message can quote a URL or a secret key.
 fn parse_arguments() -> Arguments {
     Arguments::try_parse().unwrap_or_else(|error| {
         let message = error.render().to_string();
-        let masked_message = logging::mask_passwords(&message);
+        let masked_message = meterchain_node::mask_keys(&logging::mask_passwords(&message));
         if masked_message == message || !error.use_stderr() {
             error.exit();
         }

@@ -42,13 +42,13 @@ pub struct AccountInfo {
     /// How many of them were recoveries by another account.
     #[serde(default)]
     pub recovery_count: u64,
-    /// The number of its `remove_key` actions for session keys since protocol version 4.
+    /// The number of keys that were removed from it since protocol version 4.
     #[serde(default)]
-    pub session_removal_count: u64,
+    pub revoked_key_count: u64,
     /// The number of its deployments since protocol version 4.
     #[serde(default)]
     pub deployment_count: u64,
-    /// The number of actions since protocol version 4 that paused its contract.
+    /// The number of actions since protocol version 4 that paused or resumed its contract.
     #[serde(default)]
     pub pause_count: u64,
     /// The parts of `revocation_count` that concern its allowance, quota, right to deploy, role, ban and sponsorship.

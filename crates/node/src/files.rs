@@ -24,6 +24,14 @@ pub fn load_genesis(path: &Path) -> anyhow::Result<Genesis> {
     serde_json::from_str(&text).with_context(|| format!("invalid genesis {}", path.display()))
 }
 
+/// Replaces each run of hex digits that could be a secret key, or half of one, by its length.
+pub fn mask_keys(text: &str) -> String {
+    let hex_runs = text.split(|character: char| !character.is_ascii_hexdigit());
+    (hex_runs.filter(|run| run.len() >= 32)).fold(text.to_owned(), |text, run| {
+        text.replacen(run, &format!("<{} hex digits>", run.len()), 1)
+    })
+}
+
 /// Reads a 32-byte secret seed, refusing a file that other users can access.
 pub fn read_key_file(path: &Path) -> anyhow::Result<[u8; 32]> {
     match read_key_list(path)?[..] {
@@ -39,14 +47,8 @@ pub fn read_key_file(path: &Path) -> anyhow::Result<[u8; 32]> {
 pub(crate) fn read_key_list(path: &Path) -> anyhow::Result<Vec<[u8; 32]>> {
     let file_name = path.display();
     let text = read_text_file(path).with_context(|| {
-        let path = path.to_string_lossy();
-        let hex_runs = path.split(|character: char| !character.is_ascii_hexdigit());
-        // Half of a key's digits are a secret too.
-        let redacted_path = (hex_runs.filter(|run| run.len() >= 32))
-            .fold(path.to_string(), |path, run| {
-                path.replacen(run, &format!("<{} hex digits>", run.len()), 1)
-            });
-        format!("cannot read key file {redacted_path}")
+        let path = mask_keys(&path.to_string_lossy());
+        format!("cannot read key file {path}")
     })?;
     let mode = path.metadata()?.permissions().mode() & 0o777;
     ensure!(

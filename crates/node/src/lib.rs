@@ -57,7 +57,7 @@ pub use config::{
 pub use data_directory::DataDirectory;
 pub use evidence::{Evidence, ReplayOutcome};
 pub use fault_controls::{FaultControls, HardwareLimits};
-pub use files::{load_genesis, read_key_file, read_text_file, write_key_file};
+pub use files::{load_genesis, mask_keys, read_key_file, read_text_file, write_key_file};
 pub use import::{BlockImporter, run_on_worker_stack};
 pub use meterchain_network::SeedAnswer;
 pub use metrics::NodeMetrics;

@@ -224,11 +224,11 @@ pub struct AccountRevision {
     pub revocation_count: u64,
     /// The number of times that another account has replaced its keys.
     pub recovery_count: u64,
-    /// The number of `remove_key` actions for session keys.
-    pub session_removal_count: u64,
+    /// The number of keys that were ever added to `revoked_keys`.
+    pub revoked_key_count: u64,
     /// The number of its deployments.
     pub deployment_count: u64,
-    /// The number of actions that paused its contract.
+    /// The number of actions that paused or resumed its contract.
     pub pause_count: u64,
     /// The parts of `revocation_count` that concern its allowance, quota, right to deploy, role, ban
     /// and sponsorship.

@@ -165,15 +165,17 @@ impl SystemAction {
             _ => false,
         });
         let removes_full_key = removed_keys.clone().any(|key| key.scope == KeyScope::Full);
-        let removed_keys = removed_keys.map(|key| key.public_key);
+        let removed_keys = Vec::from_iter(removed_keys.map(|key| key.public_key));
         let count = match self {
-            Self::RemoveKey { .. } if !removes_full_key => &mut revision.session_removal_count,
-            Self::Deploy { .. } => &mut revision.deployment_count,
-            Self::SetPaused { is_paused, .. } => is_paused.then_some(&mut revision.pause_count)?,
-            _ if self.is_revocation(account) => &mut revision.revocation_count,
+            Self::RemoveKey { .. } if !removes_full_key => None,
+            Self::Deploy { .. } => Some(&mut revision.deployment_count),
+            Self::SetPaused { .. } => Some(&mut revision.pause_count),
+            _ if self.is_revocation(account) => Some(&mut revision.revocation_count),
             _ => return None,
         };
-        *count = count.saturating_add(1);
+        if let Some(count) = count {
+            *count = count.saturating_add(1);
+        }
         let ends_sponsorship = self.is_recovery(sender) && account.sponsorship.is_some();
         let index =
             (self.get_restriction_index()).or(ends_sponsorship.then_some(SPONSORSHIP_INDEX));
@@ -183,6 +185,8 @@ impl SystemAction {
         }
         revision.recovery_count =
             (revision.recovery_count).saturating_add(self.is_recovery(sender).into());
+        revision.revoked_key_count =
+            (revision.revoked_key_count).saturating_add(removed_keys.len() as u64);
         revision.revoked_keys.splice(..0, removed_keys);
         revision.revoked_keys.truncate(MAX_REVOKED_KEYS);
         Some(revision)
@@ -197,11 +201,17 @@ impl SystemAction {
     }
 
     fn lists_key(&self, public_key: &PublicKey) -> bool {
-        (self.get_new_keys().iter()).any(|key| key.public_key == *public_key)
+        match self {
+            Self::RemoveKey { public_key: key } => key == public_key,
+            _ => (self.get_new_keys().iter()).any(|key| key.public_key == *public_key),
+        }
     }
 
-    fn lists_session_key(&self) -> bool {
-        (self.get_new_keys().iter()).any(|key| key.scope != KeyScope::Full)
+    /// Returns whether the base holds [`AccountRevision::revoked_key_count`], unless the action is a
+    /// recovery. A new full key needs none, because its removal advances `revocation_count`.
+    fn depends_on_revoked_keys(&self) -> bool {
+        matches!(self, Self::RemoveKey { .. })
+            || (self.get_new_keys().iter()).any(|key| key.scope != KeyScope::Full)
     }
 
     /// Returns whether the action of `sender` may run on `account` if it has `base`.
@@ -222,15 +232,14 @@ impl SystemAction {
             // A recovery to new keys stays current even if a thief has added them meanwhile.
             return is_base_of(&Account::default(), revision);
         }
-        // The base also holds `revocation_count`. If that is unchanged, each key that was revoked
-        // since the signature is one removal of a session key.
+        // The keys that were revoked since the signature do not matter if the action lists none.
         let mut earlier = revision.clone();
-        self.lists_session_key()
+        self.depends_on_revoked_keys()
             && (revision.revoked_keys.iter())
                 .take_while(|key| !self.lists_key(key))
-                .zip((0..revision.session_removal_count).rev())
-                .any(|(_, removal_count)| {
-                    earlier.session_removal_count = removal_count;
+                .zip((0..revision.revoked_key_count).rev())
+                .any(|(_, key_count)| {
+                    earlier.revoked_key_count = key_count;
                     is_base_of(account, &earlier)
                 })
     }
@@ -259,9 +268,6 @@ impl SystemAction {
             )),
             Self::Deploy { .. } => encode(&revision.deployment_count),
             Self::SetPaused { .. } => encode(&revision.pause_count),
-            Self::RemoveKey { public_key } => encode(&Vec::from_iter(
-                (revision.revoked_keys.iter()).filter(|key| *key == public_key),
-            )),
             _ => Vec::new(),
         };
         // Only a sender who may change the value can advance its count, so the target of a
@@ -281,8 +287,8 @@ impl SystemAction {
                 revision.recovery_count,
             ))
         } else {
-            if self.lists_session_key() {
-                replaced_value.extend(encode(&revision.session_removal_count));
+            if self.depends_on_revoked_keys() {
+                replaced_value.extend(encode(&revision.revoked_key_count));
             }
             let count = revision.revocation_count;
             (self.depends_on_keys(account))

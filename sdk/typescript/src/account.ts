@@ -80,11 +80,6 @@ const BASE_TYPE = createStructType("AccountBase", [
   { name: "replaced", type: { list: KEY_TYPE } },
 ]);
 
-const REMOVAL_BASE_TYPE = createStructType("RemovalBase", [
-  { name: "authority", type: { option: AUTHORITY_TYPE } },
-  { name: "replaced", type: { list: BYTES_32 } },
-]);
-
 /** The arguments of the actions to which {@link attachAccountBase} appends a base. */
 const KEY_CHANGE_TYPES = new Map<string, AbiType>([
   ["add_key", KEY_TYPE],
@@ -161,7 +156,7 @@ export function createRemoveKeyAction(publicKey: string): Action {
     action: "remove_key",
     args,
     encodedArgs,
-    keyChange: { keys: [], removedKey: publicKey },
+    keyChange: { keys: [] },
   };
 }
 
@@ -175,13 +170,7 @@ export function createSetKeysAction(account: string, keys: AccountKey[], thresho
 
 type KeyState = Pick<
   Account,
-  | "name"
-  | "keys"
-  | "threshold"
-  | "revocation_count"
-  | "recovery_count"
-  | "session_removal_count"
-  | "revoked_keys"
+  "name" | "keys" | "threshold" | "revocation_count" | "recovery_count" | "revoked_key_count" | "revoked_keys"
 >;
 
 /** Makes `action` fail as `stale_account_change` if it would undo a later change of `current`. */
@@ -191,9 +180,9 @@ export function attachAccountBase(
   current: KeyState,
 ): Action {
   const content =
-    keyChange?.removedKey === undefined
-      ? encodeAdditionBase(keyChange?.keys ?? [], sender, current)
-      : encodeRemovalBase(keyChange.removedKey, current);
+    action.action === "remove_key"
+      ? concatBytes(encodeValue({ option: AUTHORITY_TYPE }, null, "account"), encodeRevokedKeyCount(current))
+      : encodeAdditionBase(keyChange?.keys ?? [], sender, current);
   const base = sha256(concatBytes(BASE_DOMAIN, content));
   return {
     ...action,
@@ -218,12 +207,11 @@ function encodeAdditionBase(keys: AccountKey[], sender: string, current: KeyStat
   };
   const content = encodeValue(BASE_TYPE, { authority, replaced }, "account");
   if (keys.every(({ scope }) => scope === "full")) return content;
-  return concatBytes(content, encodeValue("u64", BigInt(current.session_removal_count ?? 0), "account"));
+  return concatBytes(content, encodeRevokedKeyCount(current));
 }
 
-function encodeRemovalBase(publicKey: string, current: KeyState): Uint8Array {
-  const replaced = (current.revoked_keys ?? []).filter((key) => key === publicKey.toLowerCase());
-  return encodeValue(REMOVAL_BASE_TYPE, { authority: null, replaced }, "account");
+function encodeRevokedKeyCount(current: KeyState): Uint8Array {
+  return encodeValue("u64", BigInt(current.revoked_key_count ?? 0), "account");
 }
 
 /** Returns whether a change between two states of an account can have revoked the session key `publicKey`. */
@@ -232,7 +220,7 @@ export function mayHaveRevokedKey(
   current: Json<Account>,
   publicKey: string,
 ): boolean {
-  const removalCount = (current.session_removal_count ?? 0) - (previous.session_removal_count ?? 0);
+  const removalCount = (current.revoked_key_count ?? 0) - (previous.revoked_key_count ?? 0);
   const removedKeys = (current.revoked_keys ?? []).slice(0, removalCount);
   return (
     current.revocation_count !== previous.revocation_count ||

@@ -44,7 +44,7 @@ export interface components {
       name: components["schemas"]["Name"];
       /**
        * Format: uint64
-       * @description The number of actions since protocol version 4 that paused its contract.
+       * @description The number of actions since protocol version 4 that paused or resumed its contract.
        */
       pause_count?: number;
       /** @description Present with `proof=true`. */
@@ -61,15 +61,15 @@ export interface components {
        * @description The number of actions since protocol version 4 that could take a full key or a right from the account.
        */
       revocation_count?: number;
+      /**
+       * Format: uint64
+       * @description The number of keys that were removed from it since protocol version 4.
+       */
+      revoked_key_count?: number;
       /** @description The latest 32 keys that were removed since protocol version 4, newest first. */
       revoked_keys?: components["schemas"]["Hash"][];
       /** @description The rights that the operator has delegated to the account. */
       role?: components["schemas"]["RoleInfo"];
-      /**
-       * Format: uint64
-       * @description The number of its `remove_key` actions for session keys since protocol version 4.
-       */
-      session_removal_count?: number;
       /**
        * Format: uint64
        * @description That block's slot.

@@ -299,6 +299,7 @@ export class Client {
       const scope = keys.find(({ public_key }) => public_key === key.publicKey)?.scope;
       return typeof scope === "object" ? scope.session : undefined;
     };
+    /** Throws if the session is with another contract. */
     const hasActiveSession = (account: Json<Account>) => {
       const session = findSession(account);
       if (!session || session.expiry_slot <= account.slot) return false;
@@ -306,8 +307,7 @@ export class Client {
       return true;
     };
     const addKey = async (account: Json<Account>, attemptCount = 1): Promise<void> => {
-      // It throws if the key has a session with another contract.
-      hasActiveSession(account);
+      const wasActive = hasActiveSession(account);
       const session = {
         contract,
         expiry_slot: account.slot + countSlots(await this.#planner.getCachedChain(), durationSeconds),
@@ -323,11 +323,13 @@ export class Client {
         if (!(error instanceof MeterchainError && error.code === "stale_account_change")) throw error;
         const current = await readAccount();
         if (mayHaveRevokedKey(account, current, key.publicKey)) throw error;
-        const isChanged = findSession(current)?.expiry_slot !== findSession(account)?.expiry_slot;
+        const expirySlot = findSession(current)?.expiry_slot;
+        const isChanged =
+          expirySlot === undefined ? wasActive : expirySlot !== findSession(account)?.expiry_slot;
         // A concurrent change of this session counts as the later one, so it is never overwritten.
         if (isChanged && hasActiveSession(current)) return;
         if (isChanged || attemptCount >= MAX_SESSION_ATTEMPTS) throw error;
-        // A new full key also makes the addition stale.
+        // A new full key also makes the addition stale, and so does any addition that drops the expired key.
         await addKey(current, attemptCount + 1);
       }
     };

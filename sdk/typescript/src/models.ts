@@ -104,6 +104,6 @@ export interface Action {
   encodedArgs: Uint8Array;
   /** Makes signing check that the deployed ABI still gives `encodedArgs` for `args`, and name its fingerprint. */
   isEncodedFromAbi?: boolean;
-  /** The keys that the action installs or removes, by default for its sender. Signing ties it to that account's present keys. */
-  keyChange?: { account?: string; keys: AccountKey[]; removedKey?: string };
+  /** The keys that the action installs, if any, by default for its sender. Signing ties it to that account's present keys. */
+  keyChange?: { account?: string; keys: AccountKey[] };
 }

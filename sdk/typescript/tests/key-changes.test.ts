@@ -173,3 +173,20 @@ test.each([
   expect(() => createSetKeysAction("player0", [generateKey(), key], 1)).toThrow("is not a public key");
   expect(createRemoveKeyAction(public_key).args).toEqual({ public_key });
 });
+
+test("two expired session keys are renewed concurrently", async () => {
+  const [client, otherClient] = [new Client(devnet.urls), new Client(devnet.urls)];
+  const owner = await client.getDevnetSigner("player0");
+  const keys = [SecretKey.generate(), SecretKey.generate()] as const;
+  const scope = { session: { contract: "arcade", expiry_slot: 1 } };
+  const expiredKeys = keys.map(({ publicKey }) => ({ public_key: publicKey, scope }));
+  const fullKey = { public_key: owner.keys[0]?.publicKey ?? "", scope: "full" } as const;
+  await client.sendAction(owner, createSetKeysAction("player0", [fullKey, ...expiredKeys], 1));
+  vi.spyOn(client, "sendAction").mockImplementationOnce(async (signer, action) => {
+    const delayed = await client.signAction(signer, action, { maxCpuUs: 1_000 });
+    await otherClient.createSession(owner, "arcade", { key: keys[1] });
+    return client.submitTransaction(delayed);
+  });
+  await client.createSession(owner, "arcade", { key: keys[0] });
+  expect((await client.getAccount("player0")).keys).toHaveLength(3);
+});

@@ -88,7 +88,7 @@ fn describe_account(
         unpaid_us: account.unpaid_us,
         revocation_count: revision.revocation_count,
         recovery_count: revision.recovery_count,
-        session_removal_count: revision.session_removal_count,
+        revoked_key_count: revision.revoked_key_count,
         deployment_count: revision.deployment_count,
         pause_count: revision.pause_count,
         restriction_counts: revision.restriction_counts,

@@ -283,7 +283,7 @@ fn only_a_deployment_or_a_pause_makes_a_change_of_a_contract_stale() {
                 None
             );
             let is_stale = match action {
-                SetPaused { .. } => *later == pause,
+                SetPaused { .. } => matches!(later, SetPaused { .. }),
                 _ => action == later,
             };
             let error_code = chain.run_transaction(pending).error_code;
@@ -565,4 +565,77 @@ fn pending_session_key_survives_up_to_32_removals_of_other_session_keys() {
             }
         }
     }
+}
+
+#[test]
+fn repeated_pause_is_stale_after_a_resumption() {
+    let (mut chain, contract) = (TestChain::default(), parse_name("probe"));
+    let [pause, resumption] = [true, false].map(|is_paused| SetPaused {
+        contract,
+        is_paused,
+    });
+    chain.run_system_action("operator", &pause);
+    let pending = prepare_change(&chain, "operator", &pause);
+    assert_eq!(
+        run_overtaken(&chain, pending, "operator", &resumption),
+        STALE
+    );
+}
+
+#[test]
+fn pending_removal_depends_only_on_its_own_key_while_revoked_keys_is_full() {
+    let key = create_session_key("stored", "arcade", u64::MAX);
+    let other_key = create_session_key("other", "arcade", u64::MAX);
+    let remove_and_add = |chain: &mut TestChain, key: AccountKey| {
+        let public_key = key.public_key;
+        for action in [RemoveKey { public_key }, AddKey { key }] {
+            assert_eq!(chain.run_system_action("player0", &action).error_code, None);
+        }
+    };
+    let mut chain = TestChain::default();
+    for key in [key, other_key] {
+        chain.run_system_action("player0", &AddKey { key });
+    }
+    remove_and_add(&mut chain, key);
+    for _ in 0..31 {
+        remove_and_add(&mut chain, other_key);
+    }
+    let public_key = key.public_key;
+    let pending = prepare_change(&chain, "player0", &RemoveKey { public_key });
+    for (later_key, expected) in [(other_key, None), (key, STALE)] {
+        let mut chain = chain.clone();
+        remove_and_add(&mut chain, later_key);
+        assert_eq!(chain.run_transaction(pending.clone()).error_code, expected);
+    }
+    // One action can revoke several keys.
+    let keys = vec![derive_full_key("player0"), key];
+    for name in ["second", "third"] {
+        let key = derive_full_key(name);
+        chain.run_system_action("player0", &AddKey { key });
+    }
+    let later = SetKeys {
+        account: parse_name("player0"),
+        keys,
+        threshold: 1,
+    };
+    assert_eq!(run_overtaken(&chain, pending, "player0", &later), None);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a pending addition reinstates a dropped session key")]
+fn known_issue_pending_addition_is_stale_after_its_key_expired_and_was_dropped() {
+    let mut chain = TestChain::default();
+    let [long, expired, other] =
+        [("key", u64::MAX), ("key", 0), ("other", u64::MAX)].map(|(name, expiry_slot)| AddKey {
+            key: create_session_key(name, "arcade", expiry_slot),
+        });
+    let pending = prepare_change(&chain, "player0", &long);
+    for action in [expired, other] {
+        assert_eq!(chain.run_system_action("player0", &action).error_code, None);
+    }
+    assert_eq!(
+        chain.run_transaction(pending).error_code,
+        STALE,
+        "known issue: a pending addition reinstates a dropped session key"
+    );
 }

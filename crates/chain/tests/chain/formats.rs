@@ -556,7 +556,7 @@ fn formats_of_version_4_are_stable() {
     let revision = AccountRevision {
         revocation_count: 5,
         recovery_count: 3,
-        session_removal_count: 2,
+        revoked_key_count: 2,
         deployment_count: 6,
         pause_count: 7,
         restriction_counts: [8, 9, 10, 11, 12, 13],

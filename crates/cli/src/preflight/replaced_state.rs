@@ -75,20 +75,44 @@ pub async fn read_replaced_state(network: &Network, call: &Call) -> anyhow::Resu
 
 /// Makes the chain itself refuse `call` if the account that it changes differs at its execution,
 /// which can be minutes after [`check_unchanged`]. Protocol versions 1 to 3 cannot do so.
-pub async fn attach_account_base(network: &Network, mut call: Call) -> anyhow::Result<Call> {
-    if call.contract == Name::SYSTEM
-        && let Ok(SystemRequest { action, base: None }) =
-            SystemRequest::decode(&call.action, &call.args)
-        && let Some(name) = action.get_changed_account(call.sender)
-        && Rules::find(network.client.get_chain().await?.protocol_version)
-            .is_none_or(|rules| rules.has_account_bases)
-    {
+pub async fn attach_account_base(network: &Network, call: Call) -> anyhow::Result<Call> {
+    match accepts_account_base(&call) && has_account_bases(network).await? {
+        true => read_account_base(network, call).await,
+        false => Ok(call),
+    }
+}
+
+/// Returns whether `call` changes an account and has no base yet.
+pub fn accepts_account_base(call: &Call) -> bool {
+    decode_account_change(call).is_some()
+}
+
+fn decode_account_change(call: &Call) -> Option<(Name, SystemAction)> {
+    let request = (call.contract == Name::SYSTEM)
+        .then(|| SystemRequest::decode(&call.action, &call.args).ok())?
+        .filter(|request| request.base.is_none())?;
+    Some((
+        request.action.get_changed_account(call.sender)?,
+        request.action,
+    ))
+}
+
+pub async fn has_account_bases(network: &Network) -> anyhow::Result<bool> {
+    let chain: ChainInfo = (network.client)
+        .request_with_retries(|node| node.get_json("/v1/chain"))
+        .await?;
+    Ok(Rules::find(chain.protocol_version).is_none_or(|rules| rules.has_account_bases))
+}
+
+/// Like [`attach_account_base`], on a chain that [has bases](has_account_bases).
+pub async fn read_account_base(network: &Network, mut call: Call) -> anyhow::Result<Call> {
+    if let Some((name, action)) = decode_account_change(&call) {
         // An account that is created meanwhile has keys, and so differs from the default one.
         let account = network.client.find_account::<AccountInfo>(name).await?;
         let revision = account.as_ref().map(|account| AccountRevision {
             revocation_count: account.revocation_count,
             recovery_count: account.recovery_count,
-            session_removal_count: account.session_removal_count,
+            revoked_key_count: account.revoked_key_count,
             deployment_count: account.deployment_count,
             pause_count: account.pause_count,
             restriction_counts: account.restriction_counts,

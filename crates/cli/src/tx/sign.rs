@@ -5,6 +5,7 @@ use std::collections::btree_map::Entry;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
+use futures::{StreamExt, stream};
 use meterchain_abi::{Abi, ExactJson};
 use meterchain_client::{DEFAULT_LIFETIME_SLOTS, encode_transaction};
 use meterchain_types::{
@@ -14,19 +15,22 @@ use meterchain_types::{
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tokio::sync::OnceCell;
 
 use super::json_lines::{LineReader, LineWriter};
 use crate::options::{KeyOptions, Network, NetworkOptions};
 use crate::output::Output;
-use crate::preflight::replaced_state::attach_account_base;
+use crate::preflight::replaced_state::{
+    accepts_account_base, attach_account_base, has_account_bases, read_account_base,
+};
 use crate::preflight::{check_call, check_new_points};
 use crate::submit::Call;
 
 const BATCH_LINE_COUNT: usize = 4_096;
-/// Lines that need a node must not use up the lifetime of the lines before them.
-const MAX_BATCH_DURATION: Duration = Duration::from_secs(1);
 /// A pipe can stay open across an upgrade of the contract.
 const ABI_LIFETIME: Duration = Duration::from_secs(2);
+/// Reading the accounts of a batch must not use up the lifetime of its lines.
+const MAX_CONCURRENT_READS: usize = 64;
 const MIN_SIGNATURES_PER_TASK: usize = 64;
 
 #[derive(clap::Args)]
@@ -74,25 +78,8 @@ impl SignOptions {
             abis: BTreeMap::new(),
         };
         let (mut reader, mut writer) = (LineReader::from_stdin(), LineWriter::new(output));
-        let mut lines = Vec::new().into_iter();
-        loop {
-            if lines.as_slice().is_empty() {
-                match reader.read_batch(BATCH_LINE_COUNT) {
-                    Some(batch) => lines = batch.into_iter(),
-                    None => return writer.finish(),
-                }
-            }
-            let (mut bodies, mut result, start_time) = (Vec::new(), Ok(()), Instant::now());
-            for (line_number, request) in lines.by_ref() {
-                result = encoder
-                    .create_body(request)
-                    .await
-                    .map(|body| bodies.push(body))
-                    .with_context(|| format!("line {line_number}"));
-                if result.is_err() || start_time.elapsed() >= MAX_BATCH_DURATION {
-                    break;
-                }
-            }
+        while let Some(lines) = reader.read_batch(BATCH_LINE_COUNT) {
+            let (bodies, result) = encoder.create_bodies(lines).await;
             let signed = bodies
                 .into_par_iter()
                 .with_min_len(MIN_SIGNATURES_PER_TASK)
@@ -106,7 +93,16 @@ impl SignOptions {
                 return writer.finish().and(result);
             }
         }
+        writer.finish()
     }
+}
+
+/// A line whose account base can still be missing.
+struct EncodedRequest {
+    call: Call,
+    needs_base: bool,
+    max_cpu_us: u64,
+    expiry_slot: u64,
 }
 
 struct RequestEncoder {
@@ -117,10 +113,51 @@ struct RequestEncoder {
 }
 
 impl RequestEncoder {
-    async fn create_body(
+    /// Returns the bodies of the lines before the first that fails, and its error.
+    async fn create_bodies(
+        &mut self,
+        lines: Vec<(u64, anyhow::Result<SignRequest>)>,
+    ) -> (Vec<Transaction>, anyhow::Result<()>) {
+        let mut requests = Vec::new();
+        for (line_number, request) in lines {
+            let request = self.encode_request(request).await;
+            let has_failed = request.is_err();
+            requests.push((line_number, request));
+            if has_failed {
+                break;
+            }
+        }
+        let (network, has_bases) = (&self.network, &OnceCell::new());
+        let create_body = async |request: anyhow::Result<EncodedRequest>| {
+            let mut request = request?;
+            if request.needs_base
+                && *has_bases
+                    .get_or_try_init(|| has_account_bases(network))
+                    .await?
+            {
+                request.call = read_account_base(network, request.call).await?;
+            }
+            anyhow::Ok((request.call).to_transaction(request.max_cpu_us, request.expiry_slot))
+        };
+        let mut results = stream::iter(requests)
+            .map(async |(line_number, request)| {
+                (create_body(request).await).with_context(|| format!("line {line_number}"))
+            })
+            .buffered(MAX_CONCURRENT_READS);
+        let mut bodies = Vec::new();
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(body) => bodies.push(body),
+                Err(error) => return (bodies, Err(error)),
+            }
+        }
+        (bodies, Ok(()))
+    }
+
+    async fn encode_request(
         &mut self,
         request: anyhow::Result<SignRequest>,
-    ) -> anyhow::Result<Transaction> {
+    ) -> anyhow::Result<EncodedRequest> {
         let SignRequest {
             sender,
             contract,
@@ -154,17 +191,23 @@ impl RequestEncoder {
                 abi_fingerprint,
             },
         };
-        match call.decode_system_action().filter(|_| is_checked) {
+        let needs_base = match call.decode_system_action().filter(|_| is_checked) {
             Some(SystemAction::Deploy { .. }) => {
                 call = attach_account_base(&self.network, call).await?;
                 check_call(&self.network, &call, false).await?;
+                false
             }
             // A batch often sets these for an account that an earlier line creates or changes, which
             // would make a base stale.
-            Some(SystemAction::SetAllowance { .. } | SystemAction::SetQuota { .. }) | None => {}
-            Some(_) => call = attach_account_base(&self.network, call).await?,
-        }
-        Ok(call.to_transaction(max_cpu_us.0, expiry_slot))
+            Some(SystemAction::SetAllowance { .. } | SystemAction::SetQuota { .. }) | None => false,
+            Some(_) => accepts_account_base(&call),
+        };
+        Ok(EncodedRequest {
+            call,
+            needs_base,
+            max_cpu_us: max_cpu_us.0,
+            expiry_slot,
+        })
     }
 
     async fn update_fingerprint_support(&mut self) -> anyhow::Result<()> {

@@ -166,6 +166,14 @@ fn no_output_has_a_password_or_a_secret_key() {
             "line 2: invalid type",
         ),
         ("config check secret.key".to_owned(), "line 1"),
+        (
+            format!("account create ann --public-key 0x{}", secret.trim()),
+            "invalid value",
+        ),
+        (
+            format!("account show ann {}", secret.trim()),
+            "unexpected argument",
+        ),
     ] {
         let output = format!("{:?}", devnet.run_command(&command));
         assert!(

@@ -1,6 +1,12 @@
-use serde_json::{Value, json};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use crate::support::{TestDevnet, create_request};
+use axum::http::{StatusCode, Uri};
+use meterchain_client::NodeClient;
+use serde_json::{Value, json};
+use tokio::sync::Barrier;
+
+use crate::support::{RUNTIME, TestDevnet, create_request};
 
 #[test]
 fn delegates_create_ban_and_pause_within_their_role() {
@@ -271,4 +277,37 @@ fn signed_batch_replaces_a_session_key() {
     .map(|(action, args)| create_system_request("player0", action, args));
     let error_codes = submit_in_order(&devnet, &devnet.sign_requests(&requests));
     assert_eq!(error_codes, vec![Value::Null; 3]);
+}
+
+/// The proxy answers a read of an account only together with the three others, and fails the
+/// second request for the chain.
+#[test]
+fn batch_of_bans_reads_its_accounts_concurrently_and_outlasts_a_failed_request() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 4");
+    let node = NodeClient::new(&devnet.get_url("p0")).unwrap();
+    let (barrier, chain_request_count) = (Arc::new(Barrier::new(4)), Arc::new(AtomicUsize::new(0)));
+    let request_count = chain_request_count.clone();
+    let forward = move |uri: Uri| async move {
+        if uri.path().starts_with("/v1/accounts/") {
+            barrier.wait().await;
+        }
+        if uri.path() == "/v1/chain" && request_count.fetch_add(1, Ordering::Relaxed) == 1 {
+            return Err(StatusCode::SERVICE_UNAVAILABLE);
+        }
+        (node.get_bytes(&uri.to_string()).await).map_err(|_| StatusCode::BAD_GATEWAY)
+    };
+    let listener = (RUNTIME.block_on(tokio::net::TcpListener::bind("127.0.0.1:0"))).unwrap();
+    let address = listener.local_addr().unwrap();
+    RUNTIME.spawn(axum::serve(listener, axum::Router::new().fallback(forward)).into_future());
+    let input = String::from_iter((0..4).map(|index| {
+        let args = json!({ "account": format!("player{index}"), "is_banned": true });
+        format!(
+            "{}\n",
+            create_system_request("operator", "set_banned", args)
+        )
+    }));
+    let output = devnet.run_with_input(&format!("tx sign --url {address}"), &input);
+    let lines = output.expect_success().parse_json_lines();
+    assert_eq!(submit_in_order(&devnet, &lines), vec![Value::Null; 4]);
+    assert_eq!(chain_request_count.load(Ordering::Relaxed), 3);
 }
