@@ -185,8 +185,8 @@ impl SystemAction {
         }
         revision.recovery_count =
             (revision.recovery_count).saturating_add(self.is_recovery(sender).into());
-        revision.revoked_key_count =
-            (revision.revoked_key_count).saturating_add(removed_keys.len() as u64);
+        revision.revoked_key_count = (revision.revoked_key_count)
+            .saturating_add(removed_keys.len().try_into().unwrap_or(u64::MAX));
         revision.revoked_keys.splice(..0, removed_keys);
         revision.revoked_keys.truncate(MAX_REVOKED_KEYS);
         Some(revision)
