@@ -13,7 +13,8 @@ or the node the height of their last one.
 applies a block or a snapshot. A certified block with a lower height and a later slot is a conflict.
 
 **Cost.** A node that is merely too far behind withholds its stale answers too. Such a writer answers `not_ready` on its
-public address even for blocks that no other node has.
+public address even for blocks that no other node has. That is deliberate, since those are the blocks that a recovery
+would have abandoned. The error is retryable, and the admin address serves them.
 
 **Test.** `lost_disks::node_whose_peers_have_pruned_its_next_block_serves_no_blocks_until_it_gets_that` and
 `pruned_node_recognizes_a_branch_that_ends_below_its_first_block`.

@@ -82,7 +82,8 @@ impl DemoOptions {
             .offer_load(&network, rate, self.duration, std::future::pending)
             .await?;
         info!("replaying the chain from genesis");
-        let replay = verify_chain(&network, &devnet.get_genesis_path(), Scope::default()).await?;
+        let replay =
+            verify_chain(&network, &devnet.get_genesis_path(), None, Scope::default()).await?;
         output.print_result(
             &json!({ "bench": load, "verify": replay }),
             format_args!("{load}\n\n{replay}"),

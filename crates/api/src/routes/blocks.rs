@@ -165,10 +165,17 @@ fn read_at_height<T>(
             .into_retryable());
     }
     let history = &context.services.history;
-    let describe_gap = |fault| match history.find_archive_gap(height) {
-        Some(gap) if !matches!(fault, LocalFault::LostBlocks { .. }) => ApiError::from(fault)
+    let describe_gap = |fault| match (history.find_archive_gap(height), &fault) {
+        (gap, &LocalFault::LostBlocks { next_height }) => {
+            ApiError::from(fault).with_details(json!({
+                "first_height": next_height,
+                "from_height": gap.map_or(height, |gap| gap.start),
+                "to_height": next_height - 1,
+            }))
+        }
+        (Some(gap), _) => ApiError::from(fault)
             .with_details(json!({ "from_height": gap.start, "to_height": gap.end - 1 })),
-        _ => ApiError::from(fault),
+        (None, _) => ApiError::from(fault),
     };
     match read(history, height).map_err(describe_gap)? {
         Some(value) => Ok(value),

@@ -393,7 +393,8 @@ async fn exclude_gap(
     }
     while gap.start > heights.start {
         match probe_slot(network, gap.start - 1).await? {
-            Ok(start_slot) if start_slot >= slot => return Ok(heights.start..gap.start),
+            // The first block of the gap has at least the next slot.
+            Ok(start_slot) if start_slot + 1 >= slot => return Ok(heights.start..gap.start),
             Ok(_) => break,
             Err(previous_gap) => gap.start = previous_gap.start,
         }

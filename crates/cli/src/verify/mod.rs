@@ -8,12 +8,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use meterchain_client::ClientError;
 use meterchain_node::load_genesis;
 use meterchain_types::Hash;
 use serde::Serialize;
 
 use self::comparison::{NodeComparison, Verdict, compare_nodes};
 use self::replay::{StartingPoint, replay_chain};
+use crate::backup::SnapshotSource;
 use crate::options::{Network, NetworkOptions, parse_seconds};
 use crate::output::{Output, format_table};
 use crate::runtime::run_until_interrupted;
@@ -29,15 +31,18 @@ pub struct VerifyOptions {
     /// The chain's genesis [default: the devnet's]
     #[arg(long, value_name = "FILE")]
     genesis: Option<PathBuf>,
+    /// Replays only the blocks after this snapshot, for a chain whose earlier blocks are lost or pruned
+    #[arg(long, value_name = "FILE")]
+    snapshot: Option<PathBuf>,
     #[command(flatten)]
     scope: Scope,
 }
 
 #[derive(Clone, Copy, Default, clap::Args)]
 pub struct Scope {
-    /// The first height to compare. Earlier blocks are replayed without checking transaction signatures
-    #[arg(long, value_name = "HEIGHT", default_value_t = 0)]
-    from_height: u64,
+    /// The first height to compare. Earlier blocks are replayed without checking transaction signatures [default: 0, or the one after the snapshot]
+    #[arg(long, value_name = "HEIGHT")]
+    from_height: Option<u64>,
     /// The last height to replay and compare [default: the highest final height]
     #[arg(long, value_name = "HEIGHT")]
     to_height: Option<u64>,
@@ -62,7 +67,13 @@ impl VerifyOptions {
         let network = self.network.connect().await?;
         let genesis_path = network.find_genesis_path(self.genesis)?;
         // Handling the signal lets the replay remove its temporary state.
-        let report = run_until_interrupted(verify_chain(&network, &genesis_path, self.scope))
+        let verification = verify_chain(
+            &network,
+            &genesis_path,
+            self.snapshot.as_deref(),
+            self.scope,
+        );
+        let report = run_until_interrupted(verification)
             .await?
             .context("interrupted")?;
         output.print_result(&report, &report)?;
@@ -73,6 +84,7 @@ impl VerifyOptions {
 pub async fn verify_chain(
     network: &Network,
     genesis_path: &Path,
+    snapshot_path: Option<&Path>,
     scope: Scope,
 ) -> anyhow::Result<Report> {
     let genesis = load_genesis(genesis_path)?;
@@ -84,7 +96,12 @@ pub async fn verify_chain(
         "the nodes run chain {served_chain_id}, but {} describes chain {chain_id}",
         genesis_path.display()
     );
-    let (from_height, to_height) = (scope.from_height, scope.to_height.unwrap_or(final_height));
+    let min_height = match snapshot_path {
+        Some(path) => (SnapshotSource::open_file(path)?.manifest.header().height).saturating_add(1),
+        None => 0,
+    };
+    let from_height = scope.from_height.unwrap_or(min_height);
+    let to_height = scope.to_height.unwrap_or(final_height);
     ensure!(
         to_height <= final_height,
         "--to-height {to_height} exceeds the final height {final_height}"
@@ -94,14 +111,23 @@ pub async fn verify_chain(
         "--from-height {from_height} exceeds the last height {to_height}"
     );
 
-    let replay = replay_chain(
-        &network.client,
-        genesis,
-        StartingPoint::Genesis,
-        from_height..=to_height,
-        |_, _, _| Ok(()),
-    )
-    .await?;
+    let replay =
+        replay_chain(
+            &network.client,
+            genesis,
+            snapshot_path.map_or(StartingPoint::Genesis, StartingPoint::SnapshotFile),
+            from_height..=to_height,
+            |_, _, _| Ok(()),
+        )
+        .await
+        .map_err(|error| {
+            match error.downcast_ref().and_then(ClientError::code) {
+        Some("history_unavailable") => error.context(
+            "the replay needs a block that is lost or pruned; pass a later snapshot as --snapshot",
+        ),
+        _ => error,
+    }
+        })?;
     let nodes = compare_nodes(
         network,
         &replay.headers,

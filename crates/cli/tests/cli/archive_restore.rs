@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use meterchain_storage::archive::ArchiveConfig;
 use meterchain_storage::frame_file::{FrameFormat, FrameReader, FrameWriter};
-use meterchain_types::{FinalBlock, decode, encode};
+use meterchain_types::{FinalBlock, decode, encode, get_block_time_us};
 use rustix::process::Signal;
 
 use crate::intercepted_requests::{Reply, run_intercepted};
@@ -485,6 +485,50 @@ fn a_recovery_from_a_snapshot_records_its_gap_and_archives_a_snapshot() {
     assert_eq!(page["blocks"][0]["height"], height);
     let history = devnet.run_json(&format!("account history player0 --url {url} --limit 1000"));
     assert_eq!(history["first_height"], height);
+}
+
+#[test]
+fn lost_blocks_fail_no_range_beside_them_and_no_verification_from_the_snapshot() {
+    let (devnet, height) = recover_from_snapshot();
+    let url = devnet.get_url("f0");
+    devnet.wait_for_height("f0", 512);
+    wait_until("the writer has linked the older packs", || {
+        get_json(&url, "/v1/blocks/5").is_ok()
+    });
+    let get_time_us = |height: u64, slot_offset: u64| {
+        let block = devnet.get_json("f0", &format!("/v1/blocks/{height}"));
+        get_block_time_us(block["slot"].as_u64().unwrap() + slot_offset).unwrap()
+    };
+    let format_time = |time_us: u64| jiff::Timestamp::from_microsecond(time_us as i64).unwrap();
+    for (first, last) in [(370, 375), (380, ARCHIVED_HEIGHT), (height, height + 2)] {
+        let (from_time_us, to_time_us) = (get_time_us(first, 0), get_time_us(last, 1));
+        let (from, to) = (format_time(from_time_us), format_time(to_time_us));
+        let export = format!("export receipts --url {url} --output");
+        devnet.run_json(&format!(
+            "{export} time-{first}.csv --from {from} --to {to}"
+        ));
+        devnet.run_json(&format!(
+            "{export} height-{first}.csv --from-height {first} --to-height {last}"
+        ));
+        let text = devnet.read_file(&format!("time-{first}.csv"));
+        assert_eq!(text, devnet.read_file(&format!("height-{first}.csv")));
+        let cells = text.lines().last().unwrap().split(',');
+        let row = Vec::from_iter(cells.map(|cell| cell.trim_matches('"')));
+        let page = devnet.get_json(
+            "f0",
+            &format!(
+                "/v1/accounts/{}/history?from_time_us={from_time_us}&to_time_us={to_time_us}",
+                row[3]
+            ),
+        );
+        assert_eq!(page["transactions"][0]["id"], row[2], "{page}");
+    }
+
+    let verify = format!("verify --url {url} --genesis net/genesis.json");
+    devnet.run_command(&verify).expect_failure("--snapshot");
+    let report = devnet.run_json(&format!("{verify} --snapshot prefix.snapshot"));
+    assert_eq!(report["from_height"], height + 1);
+    assert_eq!(report["nodes"][0]["verdict"], "match");
 }
 
 #[test]

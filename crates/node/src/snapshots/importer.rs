@@ -1,7 +1,6 @@
 //! Stores the snapshot that the relay network downloads, and hands it to the ledger.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use commonware_runtime::Spawner;
@@ -17,6 +16,24 @@ use super::JobRunner;
 use crate::archive::{CatchUpSource, Restart, select_catch_up_source};
 use crate::mailbox::{LedgerMailbox, LedgerMessage};
 
+/// The searches that found no peer with the block after `height`.
+#[derive(Default)]
+struct FailedSearches {
+    height: Option<u64>,
+    count: u32,
+}
+
+impl FailedSearches {
+    /// Returns the number of searches at `height`, including this one.
+    fn record_search(&mut self, height: Option<u64>) -> u32 {
+        if self.height != height {
+            *self = Self { height, count: 0 };
+        }
+        self.count = self.count.saturating_add(1);
+        self.count
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct SnapshotImporter {
     anchor: Arc<TrustAnchor>,
@@ -25,7 +42,7 @@ pub(crate) struct SnapshotImporter {
     ledger: LedgerMailbox,
     import: Arc<Mutex<Option<SnapshotImport>>>,
     runner: JobRunner,
-    failed_search_count: Arc<AtomicU32>,
+    failed_searches: Arc<Mutex<FailedSearches>>,
     start_height: Option<u64>,
 }
 
@@ -45,7 +62,7 @@ impl SnapshotImporter {
             ledger,
             import: Arc::default(),
             runner: JobRunner::new(context),
-            failed_search_count: Arc::default(),
+            failed_searches: Arc::default(),
         }
     }
 
@@ -62,10 +79,11 @@ impl SnapshotImporter {
             else {
                 return false;
             };
-            let has_progressed = self.history.get_final_height().ok().flatten() > self.start_height;
+            let height = self.history.get_final_height().ok().flatten();
+            let has_progressed = height > self.start_height;
             let search_count =
                 Restart::compute_search_count(Restart::read_previous(), has_progressed);
-            if self.failed_search_count.fetch_add(1, Ordering::Relaxed) < search_count {
+            if self.failed_searches.lock().await.record_search(height) <= search_count {
                 return false;
             }
             match self
@@ -174,4 +192,16 @@ impl SnapshotImporter {
 
 fn create_sequence_fault() -> LocalFault {
     LocalFault::Storage("no snapshot import is in progress".to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::FailedSearches;
+
+    #[test]
+    fn new_block_resets_the_failed_searches() {
+        let mut searches = FailedSearches::default();
+        let counts = [5, 5, 5, 9, 9].map(|height| searches.record_search(Some(height)));
+        assert_eq!(counts, [1, 2, 3, 1, 2]);
+    }
 }

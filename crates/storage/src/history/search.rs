@@ -347,7 +347,10 @@ impl HistoryStore {
             && let Some(next_height) = scan.cursor.get_next_height()
             && let Some(start) = self.get_start_for_slot(end_slot)
         {
-            let height = self.find_pack_by_slot(start.height..next_height + 1, end_slot)?;
+            let find_pack = |slot| self.find_pack_by_slot(start.height..next_height + 1, slot);
+            // A range that ends with the last block before a gap needs no pack of that gap.
+            let height = find_pack(end_slot)
+                .or_else(|error| find_pack(end_slot.saturating_sub(1)).map_err(|_| error))?;
             let end = HistoryCursor::before_block(self.get_pack_heights(height).end);
             scan.cursor = scan.cursor.min(end);
         }
