@@ -133,32 +133,27 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 ## Open bugs
 
 - [accepted-calls-expire-in-overload](bug-accepted-calls-expire-in-overload.md): Under overload, the pool accepts calls that expire before a block has room for them.
-- [call-sent-without-backup](bug-call-sent-without-backup.md): A call is sent without a backup if IndexedDB does not open, or fails after the claim.
+- [call-sent-without-backup](bug-call-sent-without-backup.md): A call is sent without a backup in a browser that denies IndexedDB.
 - [cleared-guest-key-returns](bug-cleared-guest-key-returns.md): A guest's key returns after `localStorage.clear()`.
 - [clocks-without-agreed-time](bug-clocks-without-agreed-time.md): More than `f` clocks that are behind from their start slow the chain, or stall its launch.
 - [cpu-limit-cancels-loss](bug-cpu-limit-cancels-loss.md): On producers with a CPU limit, a long losing path costs its view, so the player draws again.
+- [dropped-session-is-reinstated](bug-dropped-session-is-reinstated.md): A pending `add_key` can reinstate an expired session key that another addition has dropped.
 - [duplicate-key-unseen](bug-duplicate-key-unseen.md): A second node with a producer's key can vote while the first one's votes are in no certificate.
 - [earlier-protocol-versions](bug-earlier-protocol-versions.md): Chains on protocol versions 1 to 3 keep the faults of their rules.
-- [empty-node-adopts-abandoned-branch](bug-empty-node-adopts-abandoned-branch.md): An empty or restored node installs an abandoned snapshot although its seeds are live.
 - [excess-sockets-evict-each-other](bug-excess-sockets-evict-each-other.md): Players beyond a follower's connection limit evict each other.
 - [flood-at-shared-address](bug-flood-at-shared-address.md): A flood over many connections limits the other players at its address.
 - [group-fills-owed-calls](bug-group-fills-owed-calls.md): A group's owed calls can stop the draws of a game's other players.
-- [heavy-backlog-expires-light-calls](bug-heavy-backlog-expires-light-calls.md): A group's heavy overflows make another throttled player's valid calls expire.
 - [index-changes-for-unseen-rows](bug-index-changes-for-unseen-rows.md): An index's function can change unnoticed for values that no row has yet.
 - [isolated-node-serves-abandoned-blocks](bug-isolated-node-serves-abandoned-blocks.md): A node that has not heard of a recovery serves abandoned blocks.
 - [large-receipt-cancels-loss](bug-large-receipt-cancels-loss.md): On a thin link, a large receipt costs its view, so the player draws again.
 - [large-transaction-costs-a-view](bug-large-transaction-costs-a-view.md): On thin links, each attempt to include a large transaction can delay everyone by a few seconds.
 - [large-unverified-responses](bug-large-unverified-responses.md): A faulty peer can make a node buffer two responses of 96 MiB.
 - [leader-only-caches](bug-leader-only-caches.md): Rows or code that only a leader has cached can cost it its view.
-- [long-draws-delay-light-calls](bug-long-draws-delay-light-calls.md): On producers with a CPU limit, one player's long draws double the latency of the others.
 - [long-keys-raise-charges](bug-long-keys-raise-charges.md): One player's long keys raise the charge for another's key.
 - [long-thin-links-keep-backlog](bug-long-thin-links-keep-backlog.md): On links that are both thin and long, the backlog after a halt costs further views.
-- [missed-follower-halts-producers](bug-missed-follower-halts-producers.md): While a follower that missed a recovery runs, one producer's restart stops every producer.
 - [mistyped-player-key](bug-mistyped-player-key.md): About one in 16 mistyped players' keys is accepted.
-- [old-node-omits-sponsored](bug-old-node-omits-sponsored.md): Beside a 0.2.0 node, the TypeScript client can miss what a sponsor has paid.
-- [old-tab-leaves-backup](bug-old-tab-leaves-backup.md): A call that only a tab of release 0.3.0 collected is reported again.
 - [producer-ends-drawn-run](bug-producer-ends-drawn-run.md): A dishonest producer can end any run as `time_exceeded` after its draw.
-- [queued-removal-lost](bug-queued-removal-lost.md): A collected call is reported again if its tab closes before the removal is recorded.
+- [queued-removal-lost](bug-queued-removal-lost.md): A collected call is reported again if the browser crashes before the removal is recorded.
 - [quorum-restart-pauses](bug-quorum-restart-pauses.md): A restart of more than `f` producers pauses the chain for seconds.
 - [random-reads-exceed-disk](bug-random-reads-exceed-disk.md): On a state that exceeds memory, calls with random keys can outrun the disk and expire.
 - [raw-blocks-are-public](bug-raw-blocks-are-public.md): Anyone who reaches the API can rebuild the state, although snapshots are only for the admin address.
@@ -171,6 +166,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [stall-accumulates-candidates](bug-stall-accumulates-candidates.md): The block log grows for as long as views advance without a final block.
 - [undetected-overflow](bug-undetected-overflow.md): Some arithmetic wraps, and an action outlasts the overflow of its call after a draw.
 - [unpaid-with-each-sponsor](bug-unpaid-with-each-sponsor.md): A player can leave the resources of one call unpaid with each sponsor.
+- [very-slow-quorum-halts](bug-very-slow-quorum-halts.md): Views that need over 12 s halt the chain.
 - [volume-snapshots-replace-blocks](bug-volume-snapshots-replace-blocks.md): Final blocks can be replaced after `f + 1` producers restore volume snapshots.
 - [wait-outlasts-extension](bug-wait-outlasts-extension.md): A path that waits for the disk for over 1.5 s after its draw can be cancelled.
 
@@ -180,6 +176,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [abandoned-simulations-deadlock-api](bug-abandoned-simulations-deadlock-api.md): Abandoned simulations deadlocked a node's API until a restart.
 - [abandoned-snapshot-replaces-blocks](bug-abandoned-snapshot-replaces-blocks.md): Live nodes replaced their final blocks with a snapshot of an abandoned branch.
 - [abi-estimate-limits-throughput](bug-abi-estimate-limits-throughput.md): The estimate of ABI parsing limited a game with many actions to about 40 calls a second.
+- [aborted-watcher-drops-outcome](bug-aborted-watcher-drops-outcome.md): An aborted watcher removed an executed transaction without reporting it.
 - [aborted-write-counts-as-saved](bug-aborted-write-counts-as-saved.md): While IndexedDB aborted its writes, calls and new guest keys had no backup.
 - [accepted-gap-keeps-alert](bug-accepted-gap-keeps-alert.md): The gap of a recovery counted as a failure of the archive forever.
 - [account-list-balance-title](bug-account-list-balance-title.md): The column `Balance (coins)` was ignored.
@@ -194,6 +191,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [archive-thread-panic](bug-archive-thread-panic.md): A panic silently ended packing or archiving.
 - [back-button-cached-reads](bug-back-button-cached-reads.md): After the Back button, a page got old answers that were marked as current.
 - [backup-of-stale-node](bug-backup-of-stale-node.md): A backup of a stale node gave no warning.
+- [backup-read-once-pays-twice](bug-backup-read-once-pays-twice.md): A transfer was paid twice although IndexedDB had its backup.
 - [batch-hides-refusal-height](bug-batch-hides-refusal-height.md): The response to a batch did not say which state had refused a transaction.
 - [batch-rotation-loses-session](bug-batch-rotation-loses-session.md): A signed batch that replaces a session key leaves neither key.
 - [bench-reconnects-without-backoff](bug-bench-reconnects-without-backoff.md): `bench` reconnected without backoff.
@@ -208,10 +206,12 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [changed-archive-index](bug-changed-archive-index.md): Someone who could write to the archive could hide transactions from lookups.
 - [changed-pack-is-served](bug-changed-pack-is-served.md): An archived pack with recomputed checksums was served with another root and draw.
 - [cleared-site-data-drops-write](bug-cleared-site-data-drops-write.md): After the site's data was cleared, an open tab dropped its next write to IndexedDB.
+- [client-installs-invalid-key](bug-client-installs-invalid-key.md): The TypeScript client installed values that are no public keys.
 - [client-lifetime-drifts](bug-client-lifetime-drifts.md): While block time runs slow, the TypeScript client signed ever longer lifetimes.
 - [clock-bounds-never-converge](bug-clock-bounds-never-converge.md): Producers that started apart lost most slots while block time was ahead.
 - [clock-step-keeps-nodes-stale](bug-clock-step-keeps-nodes-stale.md): After the producers' clocks stepped back, healthy nodes stayed stale for 30 s or without end.
 - [clock-steps-stall-chain](bug-clock-steps-stall-chain.md): More than `f` clocks that stepped stalled the chain, and a repaired step forward halted it.
+- [clock-taken-for-block-time](bug-clock-taken-for-block-time.md): Two uses of the clock were wrong while block time was ahead of it.
 - [cold-keys-cancel-loss](bug-cold-keys-cancel-loss.md): The CPU time of many cold keys could end only the losing path.
 - [collected-transaction-pending-again](bug-collected-transaction-pending-again.md): A collected purchase became pending again, and the next identical purchase got its receipt.
 - [command-fails-over-to-abandoned-branch](bug-command-fails-over-to-abandoned-branch.md): A running export failed over to a node on an abandoned branch.
@@ -252,15 +252,19 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [deployment-stalls-thin-links](bug-deployment-stalls-thin-links.md): A deployment that the links could not carry stalled the chain repeatedly until it expired.
 - [detached-index-goes-stale](bug-detached-index-goes-stale.md): An index that left its table stayed readable and went stale.
 - [disk-outage-suspends-game](bug-disk-outage-suspends-game.md): After an outage of all disks, a game stayed stopped for 39 s more.
+- [distant-producer-loses-mesh](bug-distant-producer-loses-mesh.md): A producer 1.8 s away did not regain its consensus connections.
 - [division-overflow-charged](bug-division-overflow-charged.md): A division that overflowed was charged.
 - [dropped-call-stays-pending](bug-dropped-call-stays-pending.md): A call that the node would never offer again stayed `pending`.
 - [duplicate-causes-retryable-error](bug-duplicate-causes-retryable-error.md): A second tab got an error that invited it to repeat the first tab's call.
 - [duplicate-key-joins-mesh](bug-duplicate-key-joins-mesh.md): A second node with a producer's key took the connections of restarted peers.
+- [duration-overflow-charged](bug-duration-overflow-charged.md): Some overflows of `Duration` were charged.
 - [empty-journal-section-drops-votes](bug-empty-journal-section-drops-votes.md): A crash at the start of a journal section let the next commit prune votes that were never copied.
+- [empty-node-adopts-abandoned-branch](bug-empty-node-adopts-abandoned-branch.md): An empty or restored node installed an abandoned snapshot although its seeds were live.
 - [empty-producer-never-joins](bug-empty-producer-never-joins.md): After a recovery from a snapshot, an empty producer never caught up.
 - [endless-loop-never-fits](bug-endless-loop-never-fits.md): Under overload with a low fuel budget, an endless loop closed the heavy lane and was never billed.
 - [executed-transaction-is-refused](bug-executed-transaction-is-refused.md): A node answered `refused` for a transaction that it had admitted and that was executed.
 - [exit-after-frozen-node](bug-exit-after-frozen-node.md): A script took 30 s to exit after it had left a frozen node.
+- [expired-sessions-renewal-fails](bug-expired-sessions-renewal-fails.md): Of two expired session keys that were renewed at once, one failed.
 - [explorer-filtered-history-height](bug-explorer-filtered-history-height.md): A filtered history in the explorer did not say that it ends at a height.
 - [explorer-misread-filters](bug-explorer-misread-filters.md): The explorer misread five kinds of filter.
 - [explorer-previous-answer](bug-explorer-previous-answer.md): The explorer showed the previous answer under a changed question.
@@ -294,6 +298,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [handshake-limits-round-trip](bug-handshake-limits-round-trip.md): Above a round trip of 1.5 s, a node that missed a block did not catch up.
 - [header-stream-fails-on-status](bug-header-stream-fails-on-status.md): The Rust client's stream of headers failed after 5 idle seconds.
 - [healthy-links-delay-large-calls](bug-healthy-links-delay-large-calls.md): A stopped producer delayed calls of 34 KB by up to 32 s on healthy links.
+- [heavy-backlog-expires-light-calls](bug-heavy-backlog-expires-light-calls.md): A group's heavy overflows made another throttled player's valid calls expire.
 - [heavy-calls-wait-for-holder](bug-heavy-calls-wait-for-holder.md): Under overload, small but expensive calls ran only when the producer that held them led.
 - [heavy-rejection-drains-throttle](bug-heavy-rejection-drains-throttle.md): One player's heavy rejection got another throttled player's valid calls refused for minutes.
 - [height-header-below-answer](bug-height-header-below-answer.md): `Meterchain-Height` was below the height that the answer came from.
@@ -326,6 +331,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [large-overflow-expires](bug-large-overflow-expires.md): Under a flood of small rejections, a large overflow got no receipt.
 - [large-receipt-waits-for-archive](bug-large-receipt-waits-for-archive.md): A large receipt of an archived block waited for other clients' archive reads.
 - [large-transactions-stall-thin-links](bug-large-transactions-stall-thin-links.md): On thin links, one player's large calls cost one view after another.
+- [late-clock-beside-stopped-producers](bug-late-clock-beside-stopped-producers.md): With `f` producers down, one clock that was behind at a restart cost most slots.
 - [late-old-node-never-exits](bug-late-old-node-never-exits.md): A node that missed a protocol switch retried forever instead of exiting with code 3.
 - [late-resume-marks-live-archive](bug-late-resume-marks-live-archive.md): A late `chain resume` marked the running chain's archive as abandoned for good.
 - [leader-declines-before-requesting-parent](bug-leader-declines-before-requesting-parent.md): A leader whose parent block was withheld declined its turn before it had asked for that block.
@@ -333,17 +339,20 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [live-branch-needs-clock](bug-live-branch-needs-clock.md): An archive writer repaired nothing after a recovery while block time differed from its clock.
 - [long-call-waits-for-rotation](bug-long-call-waits-for-rotation.md): A call that was too long for the interpreter waited one rotation if its contract was not compiled.
 - [long-cursor-fails-in-upgrade](bug-long-cursor-fails-in-upgrade.md): During the upgrade from 0.3.0, paged histories and totals failed behind a proxy.
+- [long-draws-delay-light-calls](bug-long-draws-delay-light-calls.md): On producers with a CPU limit, one player's long draws doubled the latency of the others.
 - [long-run-blocks-catch-up](bug-long-run-blocks-catch-up.md): One certificate could finalize more blocks than fit in a catch-up response.
 - [loosened-audit](bug-loosened-audit.md): The audit did not hold followers to their receipts, and accepted `pending` for an expired key.
 - [lost-pack-fails-other-times](bug-lost-pack-fails-other-times.md): One missing pack failed exports and totals of other times.
 - [lost-pack-hides-older-packs](bug-lost-pack-hides-older-packs.md): One lost or damaged archived pack hid all older ones.
 - [lost-range-includes-stored-blocks](bug-lost-range-includes-stored-blocks.md): The error for a lost block named stored blocks as lost.
 - [market-feed-reads-one-page](bug-market-feed-reads-one-page.md): The marketplace's feed omitted events after a short page.
+- [missed-follower-halts-producers](bug-missed-follower-halts-producers.md): While a follower that missed a recovery ran, one producer's restart stopped every producer.
 - [missed-slot-reconnects-clients](bug-missed-slot-reconnects-clients.md): One missed slot made the TypeScript clients that waited for a block reconnect.
 - [missed-slot-reconnects-producers-clients](bug-missed-slot-reconnects-producers-clients.md): One missed slot still made a producer's clients reconnect.
 - [missing-chain-id-is-rewritten](bug-missing-chain-id-is-rewritten.md): A data directory without its chain id was adopted by any genesis.
 - [module-charge-within-reservation](bug-module-charge-within-reservation.md): A run ended as `resources_exceeded` within its reservation.
 - [new-follower-skips-snapshot](bug-new-follower-skips-snapshot.md): An empty follower could replay the whole chain although producers offered a snapshot.
+- [new-guest-overwrites-backup](bug-new-guest-overwrites-backup.md): A new guest account overwrote the only copy of another guest's key.
 - [nginx-archive-ejects-followers](bug-nginx-archive-ejects-followers.md): An unavailable archive made nginx leave out healthy followers.
 - [nginx-delays-reads-on-halted-chain](bug-nginx-delays-reads-on-halted-chain.md): On a halted chain, nginx delayed every request at each frozen follower.
 - [nginx-frozen-follower](bug-nginx-frozen-follower.md): Behind nginx, HTTP requests waited at a frozen follower.
@@ -352,6 +361,8 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [non-voters-count-as-fast](bug-non-voters-count-as-fast.md): Producers that never voted counted towards the quorum for which blocks were sized.
 - [obsolete-lost-record](bug-obsolete-lost-record.md): The record of a filled gap made later damage look permanent.
 - [old-commands-fail-on-roles](bug-old-commands-fail-on-roles.md): The commands of 0.2.0 fail on an account with a role once the nodes are upgraded.
+- [old-node-omits-sponsored](bug-old-node-omits-sponsored.md): Beside a 0.2.0 node, histories and totals could miss what a sponsor had paid.
+- [old-tab-leaves-backup](bug-old-tab-leaves-backup.md): A call that only a tab of release 0.3.0 collected was reported again.
 - [one-rejection-throttles-sender](bug-one-rejection-throttles-sender.md): One rejection that waited for room in a block throttled its sender.
 - [origin-with-default-port](bug-origin-with-default-port.md): An entry of `api.cors_origins` with its default port matched no browser.
 - [outdated-limit-waits-for-expiry](bug-outdated-limit-waits-for-expiry.md): A repeated call waited for its expiry after an unseen fall of its allowance.
@@ -389,9 +400,11 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [refused-deployment-is-validated-for-free](bug-refused-deployment-is-validated-for-free.md): Admission validated the module of each refused deployment for free.
 - [regular-players-wait-behind-burst](bug-regular-players-wait-behind-burst.md): At a follower, regular players waited behind the whole burst of other accounts.
 - [relay-repeats-large-transaction](bug-relay-repeats-large-transaction.md): Two relays sent every copy of a large transaction, which cost views on links that could carry it.
+- [removal-base-shifts-with-revoked-keys](bug-removal-base-shifts-with-revoked-keys.md): With 32 revoked keys, the wrong removals made a pending `remove_key` stale.
 - [removed-guest-key-returns](bug-removed-guest-key-returns.md): A removed guest key came back from its backup.
 - [renamed-topic-blocks-searches](bug-renamed-topic-blocks-searches.md): Renaming a topic field made every earlier range unsearchable.
 - [repeated-deployment-unchecked](bug-repeated-deployment-unchecked.md): A repeated `tx submit` of a deployment neither waited nor checked.
+- [repeated-pause-undoes-resumption](bug-repeated-pause-undoes-resumption.md): A pause that was signed during a pause undid the resumption.
 - [repeated-post-pays-twice](bug-repeated-post-pays-twice.md): One call paid twice when the browser repeated its POST.
 - [resend-withholds-batch](bug-resend-withholds-batch.md): One resent transaction made a late follower refuse a whole batch.
 - [resends-reach-one-dead-leader](bug-resends-reach-one-dead-leader.md): A delayed producer sent every resend to the same dead leader.
@@ -403,10 +416,12 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [resume-advice-names-no-objects](bug-resume-advice-names-no-objects.md): The advice of `chain resume` did not say which objects to delete.
 - [resume-discards-certified-blocks](bug-resume-discards-certified-blocks.md): `chain resume` abandoned final blocks that its producer held.
 - [resume-keeps-lost-certificates](bug-resume-keeps-lost-certificates.md): `chain resume` left the chain halted if a journal was ahead of its block log.
+- [resumed-export-keeps-old-range](bug-resumed-export-keeps-old-range.md): A resumed export kept the range of its first run.
 - [resumed-feeds-repeat-reads](bug-resumed-feeds-repeat-reads.md): Feeds that resumed together each read the same stored blocks.
 - [retried-call-not-exported](bug-retried-call-not-exported.md): An export showed a retried payment only as failed.
 - [retry-undoes-shortened-session](bug-retry-undoes-shortened-session.md): `createSession` can reinstate a shortened session.
 - [return-to-abandoned-branch](bug-return-to-abandoned-branch.md): A recovery that returned to an abandoned branch left the other one valid in the archive.
+- [reversed-heights-export-nothing](bug-reversed-heights-export-nothing.md): An export from height N to N − 1 succeeded with no rows.
 - [revocation-restores-base](bug-revocation-restores-base.md): A pending grant undid a revocation that had restored the account.
 - [revoked-copy-hides-valid-copy](bug-revoked-copy-hides-valid-copy.md): A pending copy with a revoked key hid a validly signed copy of the same transaction.
 - [role-recovers-sponsor](bug-role-recovers-sponsor.md): A recovery role could take over a sponsor.
@@ -426,11 +441,13 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [second-tab-during-planning](bug-second-tab-during-planning.md): A second tab paid again if its call was still being planned while the first executed.
 - [second-tab-resends-refused](bug-second-tab-resends-refused.md): A second tab that followed the guide sent a transaction that the first had reported as refused.
 - [secret-as-path-is-printed](bug-secret-as-path-is-printed.md): A secret key in place of its file's path was printed.
+- [secret-in-usage-error](bug-secret-in-usage-error.md): A usage error repeated a secret key.
 - [seed-dropped](bug-seed-dropped.md): A seed that once led to the node itself was never dialled again.
 - [sent-deployment-unchecked](bug-sent-deployment-unchecked.md): `tx send` made none of a deployment's checks.
 - [session-renewal-fails-in-second-tab](bug-session-renewal-fails-in-second-tab.md): `createSession` failed in one of two tabs that renewed a stored key together.
 - [shallow-vacancy-stays-unknown](bug-shallow-vacancy-stays-unknown.md): A deep follower could take minutes to learn of a shallower vacancy.
 - [sign-out-fails-grant](bug-sign-out-fails-grant.md): A player's sign-out made a prepared grant fail on the chain.
+- [sign-pipe-exits-during-restart](bug-sign-pipe-exits-during-restart.md): `tx sign` exited if a ban arrived while its node restarted.
 - [sign-up-burst](bug-sign-up-burst.md): One address took every sign-up with concurrent requests.
 - [sign-up-counts-repeats](bug-sign-up-counts-repeats.md): A repeated sign-up request used up its address's limit.
 - [sign-up-dead-after-recovery](bug-sign-up-dead-after-recovery.md): After a recovery, the sign-up service answered 503 until the chain regained its height.
@@ -441,6 +458,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [sign-up-ignores-raised-limit](bug-sign-up-ignores-raised-limit.md): Sign-up refused an address for up to an hour after the role's limit was raised.
 - [sign-up-restart-resets-limit](bug-sign-up-restart-resets-limit.md): A restart of the sign-up service reset each address's hourly count.
 - [sign-up-statuses](bug-sign-up-statuses.md): Sign-up answered invalid requests with undocumented statuses.
+- [signed-bans-expire](bug-signed-bans-expire.md): A batch of bans expired while `tx sign` read its accounts.
 - [signed-deployment-unchecked](bug-signed-deployment-unchecked.md): `tx sign` signed a deployment without the upgrade check.
 - [signed-key-change-has-no-base](bug-signed-key-change-has-no-base.md): `tx sign` did not tie a change of keys to the account's state.
 - [silent-seeds-confirm-archive](bug-silent-seeds-confirm-archive.md): An empty node imported an abandoned branch when no seed answered or one S3 request failed.
@@ -451,6 +469,8 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [slow-disk-cancels-loss](bug-slow-disk-cancels-loss.md): A slow disk ended only the losing path as `time_exceeded`.
 - [slow-follower-stays-stale](bug-slow-follower-stays-stale.md): A follower that kept up at a lag of one to three blocks stayed unready after one pause.
 - [slow-link-stops-export](bug-slow-link-stops-export.md): `blocks export` never finished on a slow link.
+- [slow-retry-suspends-all-retries](bug-slow-retry-suspends-all-retries.md): Slow retries of one callee postponed every `retry_call`.
+- [slow-syncs-halt-chain](bug-slow-syncs-halt-chain.md): Slow syncs on every producer halted the chain.
 - [slowest-snapshot-source](bug-slowest-snapshot-source.md): A snapshot download ran at the pace of its slowest source.
 - [small-blocks-after-lost-views](bug-small-blocks-after-lost-views.md): After six consecutive leaders were cut off, blocks stayed smaller than the load.
 - [small-disk-takes-no-snapshot](bug-small-disk-takes-no-snapshot.md): A node that pruned for lack of disk space took no snapshot.
@@ -499,6 +519,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [upgrade-changes-return-value](bug-upgrade-changes-return-value.md): `contract deploy` accepted a changed return type.
 - [upgrade-check-skips-hex-rows](bug-upgrade-check-skips-hex-rows.md): The upgrade check skipped rows without a JSON form.
 - [upgrade-check-skips-undeclared](bug-upgrade-check-skips-undeclared.md): A version that did not declare a table or an event hid a new index or a removed topic.
+- [upgrade-step-omits-earlier-lines](bug-upgrade-step-omits-earlier-lines.md): The upgrade step for `tx sign` did not cover two batches of 0.3.0.
 - [upgrade-without-abi](bug-upgrade-without-abi.md): A module without an ABI skipped every upgrade check.
 - [verify-matches-uncompared-node](bug-verify-matches-uncompared-node.md): `verify` reported `match` for a node of which it compared no block.
 - [verify-passes-diverged-node](bug-verify-passes-diverged-node.md): `verify` passed a node that had stopped on a divergence.

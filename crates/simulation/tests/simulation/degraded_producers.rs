@@ -253,3 +253,15 @@ fn leader_that_stops_after_slow_syncs_have_ended_delays_no_block_beyond_1_s() {
         );
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue: syncs of 8 s halt the chain")]
+fn known_issue_chain_continues_with_syncs_of_8_s() {
+    let mut scenario = Scenario::new(1, 4, 400_000);
+    scenario.add_fault(5_000, 395_000, 0..4, Fault::SlowDisk { sync_ms: 8_000 });
+    let mut blocks = run_checked(&scenario).producers.into_iter();
+    assert!(
+        blocks.any(|(time_ms, _)| (60_000..400_000).contains(&time_ms)),
+        "known issue: syncs of 8 s halt the chain"
+    );
+}

@@ -1,0 +1,13 @@
+# Views that need over 12 s halt the chain
+
+Status: open.
+
+**Found by** the developer who [let views grow](bug-slow-syncs-halt-chain.md).
+
+**Symptom.** In the simulation, four producers whose syncs take 8 s finalize no block until the fault ends. Nothing is lost.
+
+**Cause.** The view timeout stops growing at 12 s, because it is also how long a faulty leader can hold its view.
+
+**Attempts.** That fix raised the limit from 1.5 s. No higher one was tried. Higher configured timeouts raise it.
+
+**Test.** `known_issue_chain_continues_with_syncs_of_8_s` is expected to fail.
