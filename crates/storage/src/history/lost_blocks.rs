@@ -94,11 +94,12 @@ impl HistoryStore {
             Some(gap) if self.get_pack_heights(lost.end - 1).end == gap.end => height < lost.end,
             _ => lost.contains(&height) && error.is_corruption(),
         };
-        let end_height = link.lost_heights.lock().iter().find(is_cause)?.end;
-        // A declaration remains after a writer has filled its gap.
-        (self.find_archived_id(end_height - 1) == Ok(None)
-            && matches!(self.find_header(end_height), Ok(Some(_))))
-        .then_some(end_height)
+        let ranges = link.lost_heights.lock().clone();
+        // A declaration remains after a writer has filled its gap, or a later recovery has extended it.
+        (ranges.iter().filter(is_cause).map(|lost| lost.end)).find(|&end_height| {
+            self.find_archived_id(end_height - 1) == Ok(None)
+                && matches!(self.find_header(end_height), Ok(Some(_)))
+        })
     }
 
     /// Returns the part of `heights` after all lost blocks that precede `slot`.

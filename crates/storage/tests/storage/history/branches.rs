@@ -341,6 +341,30 @@ fn link_packs(reader: &HistoryStore, is_final: bool) -> Result<(), LocalFault> {
 }
 
 #[test]
+fn a_repeated_recovery_extends_the_lost_blocks() {
+    let chain = create_chain(40);
+    for (first_index, second_index) in [(10, 11), (10, 22), (14, 22)] {
+        let objects = Arc::<MemoryStore>::default();
+        archive_history(&create_node(&objects, &chain[..8])).unwrap();
+        let [_, writer] = [first_index, second_index].map(|index| {
+            let writer = create_late_writer(&objects, &chain[..=index], index);
+            assert_eq!(writer.declare_lost_blocks(), Ok(Some(8..index as u64)));
+            writer
+        });
+        extend_history(&writer, &chain).unwrap();
+        archive_history(&writer).unwrap();
+        let reader = create_reader(&objects, &chain, 34);
+        link_packs(&reader, true).unwrap();
+        let next_height = second_index as u64;
+        for height in 8..next_height {
+            let expected = Err(LocalFault::LostBlocks { next_height });
+            assert_eq!(reader.read_block(height), expected, "height {height}");
+        }
+        assert_eq!(reader.get_archive().unwrap().get_error_count(), 0);
+    }
+}
+
+#[test]
 fn the_gap_of_a_recovery_is_no_lasting_failure() {
     let chain = create_chain(40);
     // Without `is_final`, no pack below the gap can be linked.
