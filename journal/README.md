@@ -342,6 +342,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [long-draws-delay-light-calls](bug-long-draws-delay-light-calls.md): On producers with a CPU limit, one player's long draws doubled the latency of the others.
 - [long-run-blocks-catch-up](bug-long-run-blocks-catch-up.md): One certificate could finalize more blocks than fit in a catch-up response.
 - [loosened-audit](bug-loosened-audit.md): The audit did not hold followers to their receipts, and accepted `pending` for an expired key.
+- [lost-blocks-fail-other-times](bug-lost-blocks-fail-other-times.md): Exports by time failed on both sides of lost blocks.
 - [lost-pack-fails-other-times](bug-lost-pack-fails-other-times.md): One missing pack failed exports and totals of other times.
 - [lost-pack-hides-older-packs](bug-lost-pack-hides-older-packs.md): One lost or damaged archived pack hid all older ones.
 - [lost-range-includes-stored-blocks](bug-lost-range-includes-stored-blocks.md): The error for a lost block named stored blocks as lost.
@@ -366,6 +367,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [one-rejection-throttles-sender](bug-one-rejection-throttles-sender.md): One rejection that waited for room in a block throttled its sender.
 - [origin-with-default-port](bug-origin-with-default-port.md): An entry of `api.cors_origins` with its default port matched no browser.
 - [outdated-limit-waits-for-expiry](bug-outdated-limit-waits-for-expiry.md): A repeated call waited for its expiry after an unseen fall of its allowance.
+- [overlapping-lost-records](bug-overlapping-lost-records.md): After a repeated recovery, lost blocks were answered as retryable.
 - [oversized-message-resets-socket](bug-oversized-message-resets-socket.md): The sender of an oversized socket message got a reset instead of close code 1009.
 - [overtaken-read](bug-overtaken-read.md): A slow read returned older state than the client had returned meanwhile.
 - [owed-calls-fill-quota](bug-owed-calls-fill-quota.md): One player's owed calls stopped every player's draws.
@@ -521,6 +523,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [upgrade-check-skips-undeclared](bug-upgrade-check-skips-undeclared.md): A version that did not declare a table or an event hid a new index or a removed topic.
 - [upgrade-step-omits-earlier-lines](bug-upgrade-step-omits-earlier-lines.md): The upgrade step for `tx sign` did not cover two batches of 0.3.0.
 - [upgrade-without-abi](bug-upgrade-without-abi.md): A module without an ABI skipped every upgrade check.
+- [verify-fails-after-recovery](bug-verify-fails-after-recovery.md): `verify` could not check a chain that had resumed from a snapshot.
 - [verify-matches-uncompared-node](bug-verify-matches-uncompared-node.md): `verify` reported `match` for a node of which it compared no block.
 - [verify-passes-diverged-node](bug-verify-passes-diverged-node.md): `verify` passed a node that had stopped on a divergence.
 - [voters-lack-code-after-restart](bug-voters-lack-code-after-restart.md): After a rolling restart, a player cancelled losses by costing leaders their views.
@@ -530,6 +533,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [watcher-ends-in-outage](bug-watcher-ends-in-outage.md): Watchers and subscriptions that started during an outage failed for good.
 - [weakened-scheduler-tests](bug-weakened-scheduler-tests.md): Two scheduler tests and two simulations had been weakened after they failed.
 - [window-first-day](bug-window-first-day.md): An idle account can use nearly two allowances in 24 hours, which is the required behaviour.
+- [writer-counts-old-searches](bug-writer-counts-old-searches.md): A writer's failed searches for a block counted for all later blocks.
 - [writer-remedy-keeps-blocks](bug-writer-remedy-keeps-blocks.md): The documented remedy for a writer whose next blocks are lost left it waiting.
 - [writer-restart-discards-sigterm](bug-writer-restart-discards-sigterm.md): A writer's restart discarded a SIGTERM.
 - [writer-restart-ignores-archive](bug-writer-restart-ignores-archive.md): A restart did not help a writer whose next block every peer had pruned.
