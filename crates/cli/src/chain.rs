@@ -3,8 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
+use meterchain_crypto::SecretKey;
 use meterchain_metering::compute_resume_gap;
-use meterchain_node::{DataDirectory, NodeConfig, SeedAnswer, load_genesis};
+use meterchain_node::{DataDirectory, NodeConfig, SeedAnswer, load_genesis, read_key_file};
 use meterchain_platform::Clocks;
 use serde_json::json;
 
@@ -60,6 +61,15 @@ fn authorize_producer(
         config_path.display()
     );
     let genesis = load_genesis(&config.genesis_file)?;
+    if let (Some(producer), None) = (&config.producer, resume_height) {
+        // Beside any other path, the absence of `KEY_FILE.chains` does not show that the chain is new.
+        let public_key = SecretKey::from_seed(read_key_file(&producer.key_file)?).public_key();
+        ensure!(
+            (genesis.producers.iter()).any(|listed| listed.public_key == public_key),
+            "{} is not the key of a producer of the genesis; correct producer.key_file, or start a later producer without this command",
+            producer.key_file.display()
+        );
+    }
     let chain_id = genesis.compute_chain_id();
     let directory = DataDirectory::open(&config.data_directory, &chain_id)?;
     let (history, _) = directory.open_stores(&config)?;

@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use serde_json::json;
 
 use crate::account_file::{AccountFile, AccountRow, Column};
-use crate::contract::check_overflow_protection;
+use crate::contract::{check_deployed_module, check_overflow_protection};
 use crate::files::create_new_file;
 use crate::options::{get_majority, parse_assignment};
 use crate::output::Output;
@@ -90,6 +90,10 @@ impl GenesisCommand {
             .header
             .state_root;
         if let Self::Create(options) = &self {
+            for contract in &genesis.contracts {
+                check_deployed_module(genesis.protocol_version, &contract.code)
+                    .with_context(|| format!("contract {}", contract.name))?;
+            }
             if !options.force {
                 check_usability(&genesis.parameters, &Parameters::default())?;
                 ensure!(

@@ -16,15 +16,23 @@ pub async fn submit_transaction(
     output: Output,
 ) -> anyhow::Result<()> {
     let id = transaction.id();
+    // The salt is random, so only this line identifies the transaction if the process is killed.
+    tracing::info!(
+        "sending transaction {id}; if no result follows, run `meterchain tx get` with this id before repeating the command"
+    );
     let result: TransactionResult = client
         .submit_until_final(&[transaction])
         .await
         .context("no node accepted the transaction")?
         .remove(0);
-    output.print_result(
-        &result,
-        format_args!("transaction {id}\n{}", describe_result(&result)?),
-    )?;
+    describe_result(&result)
+        .and_then(|text| output.print_result(&result, format_args!("transaction {id}\n{text}")))
+        .with_context(|| {
+            format!(
+                "transaction {id} has the status {}; run `meterchain tx get {id}` before repeating the command",
+                result.status
+            )
+        })?;
     match (result.status, result.error, result.receipt) {
         (_, _, Some(receipt)) => describe_error(&receipt)
             .map_or(Ok(()), |error| bail!("the transaction ended with {error}")),

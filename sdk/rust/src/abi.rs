@@ -38,7 +38,7 @@ pub enum Declaration {
     Action(&'static str, Fields, Type, bool),
     /// The name, the key's parts in two slices, and the type of the value.
     Table(&'static str, [&'static [Type]; 2], Type),
-    /// A table's name and type of value with its maps marked. It is empty if there is no map.
+    /// The name and the type of a table's value or of an action's arguments. It is empty without a map.
     Maps(&'static str, Type),
     Event(Type),
     /// The names of an event's struct and of one of its fields.

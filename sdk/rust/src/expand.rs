@@ -59,6 +59,13 @@ macro_rules! __expand_function {
 
             #[$crate::__export(export_name = stringify!($name))]
             extern "C" fn run_export() {
+                $crate::__declare_in_abi!("meterchain.maps", $crate::abi::Declaration::Maps(
+                    concat!("arguments of ", stringify!($name)),
+                    $crate::abi::Type::Struct(
+                        stringify!($name),
+                        &[$((stringify!($parameter), <$parameter_type as $crate::Data>::TYPE)),*],
+                    ),
+                ));
                 if $is_view {
                     $crate::enter_view();
                 }

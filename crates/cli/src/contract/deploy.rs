@@ -6,12 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use meterchain_client::{Client, ContractInfo, DEFAULT_LIFETIME_SLOTS, TransactionResult};
 use meterchain_crypto::{derive_devnet_key, sign_transaction};
-use meterchain_types::{AccountKey, Hash, Name, Rules, SLOT_DURATION_US, SystemAction, decimal};
+use meterchain_types::{AccountKey, Hash, Name, SLOT_DURATION_US, SystemAction, decimal};
 use serde::Deserialize;
 use serde_json::json;
 
-use super::draw_paths::check_draw_paths;
-use super::module::read_module;
+use super::module::{check_deployed_module, read_module};
 use super::project::Project;
 use crate::options::Network;
 use crate::output::Output;
@@ -64,15 +63,8 @@ impl DeployOptions {
             .context("the module's name is not an account name; pass --account NAME")?;
         let code = read_module(&path)?;
         let is_sent = self.submit.prepare.is_none();
-        if let Some(rules) = Rules::find(chain.protocol_version) {
-            meterchain_vm::validate_module(rules, &code).with_context(|| {
-                format!(
-                    "the module is not valid under the chain's protocol version {0}; for a Rust project, `contract build --protocol-version {0}` selects it",
-                    rules.version
-                )
-            })?;
-            check_draw_paths(rules, &code)?;
-        }
+        // `execute_call` repeats this, but only after the account is set up.
+        check_deployed_module(chain.protocol_version, &code)?;
         if is_sent && chain.is_devnet {
             set_up_devnet_account(&network, account).await?;
         }

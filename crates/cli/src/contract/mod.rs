@@ -19,7 +19,7 @@ use serde_json::json;
 
 pub use self::deploy::{finish_deployment, is_recent_deployment};
 pub use self::harness::Sandbox;
-pub use self::module::check_overflow_protection;
+pub use self::module::{check_deployed_module, check_overflow_protection};
 use self::project::Project;
 use crate::delegation::PauseCommand;
 use crate::output::Output;

@@ -27,6 +27,21 @@ pub fn read_module(path: &Path) -> Result<Vec<u8>> {
     Ok(code)
 }
 
+/// Checks a module for a chain with `protocol_version`. Unlike [`read_module`], it needs no ABI.
+pub fn check_deployed_module(protocol_version: u32, code: &[u8]) -> Result<()> {
+    let rules = Rules::find(protocol_version).unwrap_or(Rules::LATEST);
+    meterchain_vm::validate_module(rules, code).with_context(|| {
+        format!(
+            "the module is not valid under the chain's protocol version {protocol_version}; for a Rust project, `contract build --protocol-version {protocol_version}` selects it"
+        )
+    })?;
+    if let Ok(abi) = Abi::from_wasm(code) {
+        abi.check_topics()?;
+    }
+    check_overflow_protection(code)?;
+    check_draw_paths(rules, code)
+}
+
 /// Refuses a module of the Rust SDK that was built without the contract flags.
 ///
 /// The SDK refuses such a build itself, but a project can have a copy of the first release's SDK.

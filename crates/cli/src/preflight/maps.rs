@@ -7,8 +7,26 @@ use std::collections::{BTreeMap, HashSet};
 use serde_json::{Deserializer, Value};
 use wasmparser::{Parser, Payload};
 
+/// No table's name has this prefix, because a name has no space.
+const ARGUMENTS_PREFIX: &str = "arguments of ";
+
 /// Returns the type of each table that holds a map: as in the ABI, but with `map` in place of `list`.
 pub(super) fn read_map_types(code: &[u8]) -> BTreeMap<String, Value> {
+    iter_map_types(code)
+        .filter(|(name, _)| !name.starts_with(ARGUMENTS_PREFIX))
+        .collect()
+}
+
+/// Like [`read_map_types`], for the arguments of each action, which form a struct.
+pub(super) fn read_argument_map_types(code: &[u8]) -> BTreeMap<String, Value> {
+    iter_map_types(code)
+        .filter_map(|(name, args_type)| {
+            Some((name.strip_prefix(ARGUMENTS_PREFIX)?.into(), args_type))
+        })
+        .collect()
+}
+
+fn iter_map_types(code: &[u8]) -> impl Iterator<Item = (String, Value)> {
     let sections = Parser::new(0)
         .parse_all(code)
         .filter_map(|payload| match payload {
@@ -17,13 +35,11 @@ pub(super) fn read_map_types(code: &[u8]) -> BTreeMap<String, Value> {
             }
             _ => None,
         });
-    sections
-        .flat_map(|json| {
-            Deserializer::from_slice(json)
-                .into_iter::<(String, Value)>()
-                .map_while(Result::ok)
-        })
-        .collect()
+    sections.flat_map(|json| {
+        Deserializer::from_slice(json)
+            .into_iter::<(String, Value)>()
+            .map_while(Result::ok)
+    })
 }
 
 /// Returns whether `value` repeats a key in a list that `value_type` reads as a map.

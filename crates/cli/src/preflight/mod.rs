@@ -13,7 +13,7 @@ use meterchain_types::{Name, SystemAction};
 
 pub use self::keys::check_new_points;
 pub use self::upgrade::check_activated_upgrade;
-use crate::contract::check_overflow_protection;
+use crate::contract::check_deployed_module;
 use crate::options::Network;
 use crate::submit::Call;
 
@@ -26,7 +26,7 @@ pub async fn check_call(network: &Network, call: &Call, is_forced: bool) -> anyh
     keys::check_keys(network, call.sender, &action).await?;
     match &action {
         SystemAction::Deploy { code } => {
-            check_overflow_protection(code)?;
+            check_deployed_module(network.client.get_chain().await?.protocol_version, code)?;
             if !is_forced {
                 upgrade::check_upgrade(network, call.sender, code).await?;
             }

@@ -9,6 +9,7 @@ use meterchain_client::{Client, ContractInfo, OwedCall};
 use meterchain_types::{Hash, Name};
 
 use super::indexes::{list_index_defects, list_map_defects};
+use super::maps::{has_repeated_key, read_argument_map_types};
 use crate::options::Network;
 
 /// One deployment of the contract.
@@ -176,8 +177,14 @@ async fn list_unreadable_calls(
     else {
         return Ok(Vec::new());
     };
+    let mut new_map_types = read_argument_map_types(code);
+    if let Some(deployment) = deployments[1].filter(|_| !new_map_types.is_empty()) {
+        let map_types = read_argument_map_types(&deployment.download_code(client, contract).await?);
+        new_map_types.retain(|action, args_type| map_types.get(action) != Some(args_type));
+    }
     let is_kept = |action: &Action| {
         (next.get_action(&action.name)).is_ok_and(|next| action.is_readable_by(next))
+            && !new_map_types.contains_key(&action.name)
     };
     if previous.actions().iter().all(is_kept) {
         return Ok(Vec::new());
@@ -188,7 +195,10 @@ async fn list_unreadable_calls(
             Some(args) => (active.encode_args(action, &serde_json::to_value(args).ok()?)).ok()?,
             None => hex::decode(call.args_hex.as_ref()?).ok()?,
         };
-        (previous.decode_args(action, &args).is_ok() && next.decode_args(action, &args).is_err())
+        let is_readable = next.decode_args(action, &args).is_ok_and(|args| {
+            (new_map_types.get(action)).is_none_or(|args_type| !has_repeated_key(args_type, &args))
+        });
+        (previous.decode_args(action, &args).is_ok() && !is_readable)
             .then(|| format!("{debtor} owes a call of {action}"))
     };
     Ok((client.list_owed_calls(None, None).await?.into_iter())

@@ -23,7 +23,7 @@ pub enum TxCommand {
     Sign(sign::SignOptions),
     /// Sends the output of `tx sign` from stdin, and writes each result once it is final
     Send {
-        /// Sends deployments without the checks of `contract deploy`
+        /// Has the effect of --force in `contract deploy` on each deployment
         #[arg(long)]
         force: bool,
         #[command(flatten)]

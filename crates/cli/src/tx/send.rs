@@ -66,10 +66,11 @@ pub async fn send_transactions(
 }
 
 /// Checks `transaction` if it is a deployment that is not final, because the contract may have changed
-/// since it was signed. Returns its call if it needs another check after its activation.
+/// since it was signed. Returns its call if the command must wait for its activation.
 async fn check_deployment(
     network: &Network,
     transaction: &SignedTransaction,
+    is_forced: bool,
 ) -> anyhow::Result<Option<Call>> {
     let (client, call) = (&network.client, Call::from_transaction(transaction.body()));
     if !matches!(
@@ -78,7 +79,7 @@ async fn check_deployment(
     ) {
         return Ok(None);
     }
-    let verdict = check_call(network, &call, false).await;
+    let verdict = check_call(network, &call, is_forced).await;
     // Sending a final transaction only reports its receipt. If the lookup fails, every check applies.
     let path = format!("/v1/transactions/{}", transaction.id());
     if (client.get_json::<TransactionResult>(&path).await)
@@ -87,7 +88,7 @@ async fn check_deployment(
         return Ok(is_recent_deployment(client, &call).await?.then_some(call));
     }
     verdict?;
-    Ok(client.find_contract(call.sender).await?.map(|_| call))
+    Ok(Some(call))
 }
 
 async fn send_batches(
@@ -99,20 +100,23 @@ async fn send_batches(
     let (client, mut reader) = (&network.client, LineReader::from_stdin());
     while let Some(lines) = reader.read_batch::<SignedLine>(MAX_BATCH_SIZE) {
         let first_line_number = lines[0].0;
-        let (mut transactions, mut upgrades) = (Vec::new(), Vec::new());
+        let (mut transactions, mut deployments) = (Vec::new(), Vec::new());
         for (line_number, line) in lines {
             let describe_line =
                 || format!("nothing was sent from line {first_line_number} on: line {line_number}");
             let transaction: SignedTransaction = line
                 .and_then(|line| Ok(decode(&STANDARD.decode(line.transaction)?)?))
                 .with_context(describe_line)?;
-            if !is_forced {
-                let upgrade = check_deployment(network, &transaction).await;
-                let upgrade = upgrade.with_context(describe_line)?;
-                upgrades.extend(upgrade.map(|call| (transactions.len(), line_number, call)));
-            }
+            let deployment = check_deployment(network, &transaction, is_forced).await;
+            let deployment = deployment.with_context(describe_line)?;
+            deployments.extend(deployment.map(|call| (transactions.len(), line_number, call)));
             transactions.push(transaction);
         }
+        // In a pipe from `tx sign`, nothing else shows the ids if the process is killed.
+        tracing::info!(
+            "sending the lines from {first_line_number} on as {}",
+            Vec::from_iter(transactions.iter().map(|signed| signed.id().to_string())).join(" ")
+        );
         let results: Vec<TransactionResult> = (client.submit_until_final(&transactions).await)
             .with_context(|| format!("no node accepted the lines from {first_line_number} on"))?;
         for result in &results {
@@ -127,15 +131,22 @@ async fn send_batches(
                 (None, _) => counts.unknown_count += 1,
             }
         }
-        upgrades.retain(|(index, ..)| {
+        deployments.retain(|(index, ..)| {
             (results[*index].receipt.as_ref())
                 .is_some_and(|receipt| receipt["outcome"] == "executed")
         });
         writer.write_batch(results)?;
-        for (_, line_number, call) in upgrades {
-            (finish_deployment(network, &call, false).await).with_context(|| {
-                format!("only the lines that have a result were sent: line {line_number}")
-            })?;
+        for (index, line_number, call) in &deployments {
+            let describe_line =
+                || format!("only the lines that have a result were sent: line {line_number}");
+            // A deployment that another one of the batch has replaced never becomes active.
+            let can_be_replaced = (deployments.iter())
+                .any(|(other_index, _, other)| other_index != index && other.sender == call.sender);
+            if !can_be_replaced
+                || (is_recent_deployment(client, call).await).with_context(describe_line)?
+            {
+                (finish_deployment(network, call, is_forced).await).with_context(describe_line)?;
+            }
         }
     }
     Ok(())

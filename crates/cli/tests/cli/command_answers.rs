@@ -2,12 +2,14 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, Stdio};
+use std::sync::mpsc;
 use std::time::Duration;
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::intercepted_requests::{Reply, run_intercepted};
-use crate::support::{TestDevnet, create_request, is_ready, wait_until};
+use crate::intercepted_requests::{Reply, intercept_requests, run_intercepted};
+use crate::support::{TestDevnet, Workspace, create_request, is_ready, wait_until};
 use crate::upgrade_checks::{deploy_source, start_contract_devnet};
 
 #[test]
@@ -295,4 +297,54 @@ fn open_signer_outlasts_a_restart_of_its_node() {
     for mut signer in signers {
         assert!(signer.wait().unwrap().success());
     }
+}
+
+#[test]
+fn interrupted_command_has_logged_the_id_of_its_transaction() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let line = devnet.sign_requests(&[create_request("player0", "roll", json!({}))])[0].to_string();
+    let ids = ["tx send", "contract call arcade roll --sender player0"].map(|command| {
+        let ((submission_sender, submission), (exit_sender, exit)) =
+            (mpsc::channel(), mpsc::channel::<()>());
+        let (devnet, line) = (&devnet, &line);
+        let run_until_submission = move |arguments: &str| {
+            let process = Workspace::spawn_process(&mut devnet.create_command(arguments), line);
+            submission.recv_timeout(Duration::from_secs(180)).unwrap();
+            process.send_signal(Signal::TERM);
+            let completion = process.wait_for_exit();
+            drop(exit_sender);
+            completion
+        };
+        // The node gets the transaction only after the command has exited.
+        let completion = intercept_requests(command, run_until_submission, |path| {
+            if path.starts_with("/v1/transactions") && submission_sender.send(()).is_ok() {
+                exit.recv().unwrap_err();
+            }
+            Reply::Forward(devnet.get_url("p0"))
+        });
+        assert_eq!(
+            (completion.exit_code, completion.stdout.as_str()),
+            (None, "")
+        );
+        let mut words = completion.stderr.split(|c: char| !c.is_ascii_hexdigit());
+        words.find(|word| word.len() == 64).map(str::to_owned)
+    });
+    assert_eq!(ids.each_ref().map(Option::is_some), [true; 2]);
+    for id in ids.into_iter().flatten() {
+        wait_until("the transaction is final", || {
+            devnet.run_json(&format!("tx get {id} --devnet net"))["status"] == "final"
+        });
+    }
+}
+
+#[test]
+fn failed_output_reports_the_outcome_of_the_transaction() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let output = (devnet.create_command("contract call arcade roll --sender player0 --devnet net"))
+        .stdout(std::fs::File::create("/dev/full").unwrap())
+        .output()
+        .unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(1), "{stderr}");
+    assert!(stderr.contains("has the status final"), "{stderr}");
 }

@@ -441,3 +441,53 @@ fn module_does_not_build_if_its_abi_would_lack_an_event_or_an_index() {
     build_game("#[action] pub fn play() { token::Paid { amount: 2 }.emit() }")
         .expect_failure("the event Paid of another project");
 }
+
+#[test]
+fn each_command_that_deploys_refuses_a_call_that_would_cancel_a_draw() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.run_json("account allow-deploy player0 --devnet net");
+    devnet.run_json("account set-quota player0 1000000 --devnet net");
+    devnet.run_json("contract new game");
+    write_source(
+        &devnet,
+        "game",
+        r#"#[action] pub fn play() -> u32 {
+            match reserve_fuel(1_000_000).next_below(2) {
+                0 => Call::<u32>::new("take").invoke(&get_sender()),
+                _ => 0,
+            }
+        }"#,
+    );
+    run_plain_cargo(&devnet, "game", None).expect_success();
+    let code = std::fs::read(devnet.get_path(PLAIN_MODULE)).unwrap();
+    let args = json!({ "code": hex::encode(&code) });
+    let create_request = |field: &str, value: Value| json!({ "sender": "player0", "contract": "system", "action": "deploy", field: value, "max_cpu_us": 100_000 });
+    let args_hex = hex::encode(meterchain_types::SystemAction::Deploy { code }.encode_args());
+    let unchecked_line =
+        devnet.sign_requests(&[create_request("args_hex", args_hex.into())])[0].to_string();
+    let call = format!("contract call system deploy {args} --sender player0");
+    let completions = [
+        ("tx sign", create_request("args", args).to_string()),
+        (&format!("{call} --prepare deployment.json"), String::new()),
+        ("tx send", unchecked_line.clone()),
+        ("tx send --force", unchecked_line),
+        (&call, String::new()),
+    ]
+    .map(|(command, input)| devnet.run_with_input(&format!("{command} --devnet net"), &input));
+    let exit_codes = (completions.each_ref()).map(|completion| completion.exit_code);
+    assert_eq!(exit_codes, [Some(1); 5]);
+    for completion in completions {
+        completion.expect_failure("action play can reach `invoke` after a draw");
+    }
+
+    let producer = devnet.run_json("key generate alpha.key --producer alpha");
+    devnet.write_file("alpha.json", producer.to_string());
+    let key = devnet.run_json("key generate operator.key")["public_key"].take();
+    let key = key.as_str().unwrap();
+    devnet.write_file(
+        "accounts.csv",
+        format!("name,allowance_us,public_key\ngame,1000000,{key}\n"),
+    );
+    (devnet.run_command(&format!("genesis create --output genesis.json --producer alpha.json --operator-key {key} --accounts-file accounts.csv --contract game={PLAIN_MODULE}")))
+        .expect_failure("action play can reach `invoke` after a draw");
+}

@@ -23,6 +23,19 @@ pub enum Reply {
 pub fn run_intercepted(
     workspace: &Workspace,
     arguments: &str,
+    select_reply: impl FnMut(&str) -> Reply,
+) -> Completion {
+    intercept_requests(
+        arguments,
+        |arguments| workspace.run_command(arguments),
+        select_reply,
+    )
+}
+
+/// Like [`run_intercepted`], but `run_command` runs the extended `arguments`.
+pub fn intercept_requests(
+    arguments: &str,
+    run_command: impl FnOnce(&str) -> Completion + Send,
     mut select_reply: impl FnMut(&str) -> Reply,
 ) -> Completion {
     let listener = RUNTIME
@@ -43,7 +56,7 @@ pub fn run_intercepted(
     RUNTIME.spawn(axum::serve(listener, router).into_future());
     std::thread::scope(|scope| {
         let command = scope.spawn(move || {
-            let completion = workspace.run_command(&arguments);
+            let completion = run_command(&arguments);
             drop(exit_sender.send(None));
             completion
         });

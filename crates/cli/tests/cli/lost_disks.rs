@@ -409,3 +409,21 @@ fn chain_is_not_created_over_archived_blocks() {
     (devnet.run_command("chain create --config net/nodes/p0/config.toml"))
         .expect_failure("the archive has the final block");
 }
+
+#[test]
+fn chain_is_not_created_again_with_another_key_file() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.wait_for_height("p0", 2);
+    devnet.wipe_node("p0");
+    devnet.run_json("key generate other.key");
+    // No `.chains` file is beside either path.
+    let [missing, other] = ["missing.key", "other.key"].map(|name| {
+        devnet.edit_config("p0", |config| {
+            config.producer.as_mut().unwrap().key_file = devnet.get_path(name);
+        });
+        devnet.run_command("chain create --config net/nodes/p0/config.toml")
+    });
+    assert_eq!([missing.exit_code, other.exit_code], [Some(1); 2]);
+    missing.expect_failure("missing.key");
+    other.expect_failure("is not the key of a producer of the genesis");
+}

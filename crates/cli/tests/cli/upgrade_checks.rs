@@ -495,3 +495,57 @@ fn sent_deployment_is_checked_after_its_activation() {
         "{stderr}"
     );
 }
+
+#[test]
+fn first_or_forced_deployment_is_active_when_it_has_been_sent() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.run_json("epoch schedule --set deployment_delay_slots=12 --devnet net");
+    devnet.run_json("account allow-deploy player0 --devnet net");
+    devnet.run_json("account set-quota player0 1000000 --devnet net");
+    devnet.run_json("contract new quest");
+    let are_active = [("rest", ""), ("play", "--force")].map(|(action, options)| {
+        write_source(&devnet, "quest", &format!("#[action] pub fn {action}() {{}}"));
+        run_offline(&devnet, "quest", "contract build").expect_success();
+        let code = std::fs::read(devnet.get_path("quest/quest.wasm")).unwrap();
+        let request = serde_json::json!({
+            "sender": "player0", "contract": "system", "action": "deploy", "args": { "code": hex::encode(&code) }, "max_cpu_us": 100_000,
+        });
+        let line = devnet.sign_requests(&[request])[0].to_string();
+        (devnet.run_with_input(&format!("tx send --devnet net {options}"), &line)).expect_success();
+        devnet.get_json("p0", "/v1/contracts/player0")["code_hash"]
+            == meterchain_types::Hash::of_bytes(&code).to_string()
+    });
+    assert_eq!(are_active, [true; 2]);
+}
+
+#[test]
+fn list_argument_becomes_a_map_only_if_no_owed_call_repeats_a_key() {
+    let devnet = start_contract_devnet("");
+    let game = r#"#[action] pub fn play(key: u8) {
+        reserve_fuel(500_000).next_u64();
+        let amounts = Vec::from([(1_u8, 5_u8), (key, 6)]);
+        Call::<()>::new("pay").with_argument(&amounts).send_to(&Name::new("quest"));
+    }"#;
+    let (list, map) = ("Vec<(u8, u8)>", "alloc::collections::BTreeMap<u8, u8>");
+    let deploy_payment = |items: &str, max_count: u8, options| {
+        let source = format!(
+            "extern crate alloc;
+             #[action] pub fn pay(amounts: {items}) {{ assert!(amounts.len() <= {max_count}) }}"
+        );
+        deploy_source(&devnet, &source, options)
+    };
+    let add_owed_call = |key: u8| {
+        devnet.run_json(&format!(
+            r#"contract call --devnet net --sender player0 game play {{"key":{key}}}"#
+        ))
+    };
+    deploy_source(&devnet, game, "--account game").expect_success();
+    deploy_payment(list, 0, "").expect_success();
+    add_owed_call(2);
+    deploy_payment(map, 0, "--prepare upgrade.json").expect_success();
+    add_owed_call(1);
+    deploy_payment(map, 0, "").expect_failure("game owes a call of pay");
+    // A later upgrade is not the cause of that call's failure.
+    deploy_payment(map, 0, "--force").expect_success();
+    deploy_payment(map, 1, "").expect_success();
+}
