@@ -319,6 +319,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [index-check-without-attribute](bug-index-check-without-attribute.md): `contract deploy` skipped an index without `#[table]`.
 - [indexed-table-alias](bug-indexed-table-alias.md): `deploy` did not check the indexes of a table whose type had a path or an alias.
 - [interrupted-backup-leaves-file](bug-interrupted-backup-leaves-file.md): Each interrupted backup left a hidden file.
+- [interrupted-call-hides-id](bug-interrupted-call-hides-id.md): An interrupted command never showed the id of its transaction.
 - [invalid-calls-stay-in-pool](bug-invalid-calls-stay-in-pool.md): Calls whose key was no longer valid kept their space and their pending bills until they expired.
 - [ipv6-addresses-bypass-api-limits](bug-ipv6-addresses-bypass-api-limits.md): Each IPv6 address of one host had its own share of the API's limits.
 - [json-omits-stale](bug-json-omits-stale.md): Four commands omitted `"stale": true` from their JSON.
@@ -346,6 +347,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [lost-pack-fails-other-times](bug-lost-pack-fails-other-times.md): One missing pack failed exports and totals of other times.
 - [lost-pack-hides-older-packs](bug-lost-pack-hides-older-packs.md): One lost or damaged archived pack hid all older ones.
 - [lost-range-includes-stored-blocks](bug-lost-range-includes-stored-blocks.md): The error for a lost block named stored blocks as lost.
+- [map-argument-breaks-owed-call](bug-map-argument-breaks-owed-call.md): `contract deploy` accepted a map argument that an owed call cannot fill.
 - [market-feed-reads-one-page](bug-market-feed-reads-one-page.md): The marketplace's feed omitted events after a short page.
 - [missed-follower-halts-producers](bug-missed-follower-halts-producers.md): While a follower that missed a recovery ran, one producer's restart stopped every producer.
 - [missed-slot-reconnects-clients](bug-missed-slot-reconnects-clients.md): One missed slot made the TypeScript clients that waited for a block reconnect.
@@ -445,6 +447,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [secret-as-path-is-printed](bug-secret-as-path-is-printed.md): A secret key in place of its file's path was printed.
 - [secret-in-usage-error](bug-secret-in-usage-error.md): A usage error repeated a secret key.
 - [seed-dropped](bug-seed-dropped.md): A seed that once led to the node itself was never dialled again.
+- [sent-deployment-returns-early](bug-sent-deployment-returns-early.md): `tx send` returned before a first or forced deployment was active.
 - [sent-deployment-unchecked](bug-sent-deployment-unchecked.md): `tx send` made none of a deployment's checks.
 - [session-renewal-fails-in-second-tab](bug-session-renewal-fails-in-second-tab.md): `createSession` failed in one of two tabs that renewed a stored key together.
 - [shallow-vacancy-stays-unknown](bug-shallow-vacancy-stays-unknown.md): A deep follower could take minutes to learn of a shallower vacancy.
@@ -461,6 +464,8 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [sign-up-restart-resets-limit](bug-sign-up-restart-resets-limit.md): A restart of the sign-up service reset each address's hourly count.
 - [sign-up-statuses](bug-sign-up-statuses.md): Sign-up answered invalid requests with undocumented statuses.
 - [signed-bans-expire](bug-signed-bans-expire.md): A batch of bans expired while `tx sign` read its accounts.
+- [signed-batch-expires-on-slow-link](bug-signed-batch-expires-on-slow-link.md): A batch of `tx sign` expired before it was written, on a link with a round trip of 1 s.
+- [signed-deployment-skips-draw-check](bug-signed-deployment-skips-draw-check.md): Only `contract deploy` refused a module that cancels a draw.
 - [signed-deployment-unchecked](bug-signed-deployment-unchecked.md): `tx sign` signed a deployment without the upgrade check.
 - [signed-key-change-has-no-base](bug-signed-key-change-has-no-base.md): `tx sign` did not tie a change of keys to the account's state.
 - [silent-seeds-confirm-archive](bug-silent-seeds-confirm-archive.md): An empty node imported an abandoned branch when no seed answered or one S3 request failed.
@@ -542,4 +547,5 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [writer-skips-import-ahead-of-clock](bug-writer-skips-import-ahead-of-clock.md): A writer skipped its import while block time was ahead of its clock.
 - [writer-snapshot-deletes-blocks](bug-writer-snapshot-deletes-blocks.md): An archive writer deleted unarchived blocks when it installed a peer's snapshot.
 - [writers-restart-forever](bug-writers-restart-forever.md): Emptied writers restarted forever if the only survivor was not a seed.
+- [wrong-key-file-creates-second-chain](bug-wrong-key-file-creates-second-chain.md): `chain create` with a wrong `key_file` started a second chain.
 - [wrong-page-stays-ready](bug-wrong-page-stays-ready.md): A state page with a valid checksum and the wrong hash left the node ready, and entered backups.

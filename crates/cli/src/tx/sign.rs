@@ -29,7 +29,7 @@ use crate::submit::Call;
 const BATCH_LINE_COUNT: usize = 4_096;
 /// A pipe can stay open across an upgrade of the contract.
 const ABI_LIFETIME: Duration = Duration::from_secs(2);
-/// Reading the accounts of a batch must not use up the lifetime of its lines.
+/// Reading the accounts of a batch must not use up the lifetime of the earlier batches in a file.
 const MAX_CONCURRENT_READS: usize = 64;
 const MIN_SIGNATURES_PER_TASK: usize = 64;
 
@@ -102,7 +102,7 @@ struct EncodedRequest {
     call: Call,
     needs_base: bool,
     max_cpu_us: u64,
-    expiry_slot: u64,
+    expiry_slot: Option<u64>,
 }
 
 struct RequestEncoder {
@@ -128,7 +128,7 @@ impl RequestEncoder {
             }
         }
         let (network, has_bases) = (&self.network, &OnceCell::new());
-        let create_body = async |request: anyhow::Result<EncodedRequest>| {
+        let attach_base = async |request: anyhow::Result<EncodedRequest>| {
             let mut request = request?;
             if request.needs_base
                 && *has_bases
@@ -137,21 +137,26 @@ impl RequestEncoder {
             {
                 request.call = read_account_base(network, request.call).await?;
             }
-            anyhow::Ok((request.call).to_transaction(request.max_cpu_us, request.expiry_slot))
+            anyhow::Ok(request)
         };
         let mut results = stream::iter(requests)
             .map(async |(line_number, request)| {
-                (create_body(request).await).with_context(|| format!("line {line_number}"))
+                (attach_base(request).await).with_context(|| format!("line {line_number}"))
             })
             .buffered(MAX_CONCURRENT_READS);
-        let mut bodies = Vec::new();
-        while let Some(result) = results.next().await {
-            match result {
-                Ok(body) => bodies.push(body),
-                Err(error) => return (bodies, Err(error)),
-            }
+        let (mut requests, mut result) = (Vec::new(), Ok(()));
+        while result.is_ok()
+            && let Some(request) = results.next().await
+        {
+            result = request.map(|request| requests.push(request));
         }
-        (bodies, Ok(()))
+        // The lifetime starts after the reads, however long they took.
+        let default_slot = network.client.get_current_slot() + DEFAULT_LIFETIME_SLOTS;
+        let bodies = requests.into_iter().map(|request| {
+            let expiry_slot = request.expiry_slot.unwrap_or(default_slot);
+            request.call.to_transaction(request.max_cpu_us, expiry_slot)
+        });
+        (bodies.collect(), result)
     }
 
     async fn encode_request(
@@ -177,10 +182,6 @@ impl RequestEncoder {
                     .await?
             }
         };
-        let expiry_slot = expiry_slot.map_or_else(
-            || self.network.client.get_current_slot() + DEFAULT_LIFETIME_SLOTS,
-            |slot| slot.0,
-        );
         let mut call = Call {
             sender,
             contract,
@@ -206,7 +207,7 @@ impl RequestEncoder {
             call,
             needs_base,
             max_cpu_us: max_cpu_us.0,
-            expiry_slot,
+            expiry_slot: expiry_slot.map(|slot| slot.0),
         })
     }
 

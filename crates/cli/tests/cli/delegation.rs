@@ -1,8 +1,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use axum::http::{StatusCode, Uri};
-use meterchain_client::NodeClient;
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use meterchain_client::{DEFAULT_LIFETIME_SLOTS, NodeClient};
+use meterchain_platform::{SystemClock, WallClock};
+use meterchain_types::{SignedTransaction, decode, get_slot};
 use serde_json::{Value, json};
 use tokio::sync::Barrier;
 
@@ -279,7 +284,7 @@ fn signed_batch_replaces_a_session_key() {
     assert_eq!(error_codes, vec![Value::Null; 3]);
 }
 
-/// The proxy answers a read of an account only together with the three others, and fails the
+/// The proxy answers a read of an account 3 s after the three others have arrived, and fails the
 /// second request for the chain.
 #[test]
 fn batch_of_bans_reads_its_accounts_concurrently_and_outlasts_a_failed_request() {
@@ -290,6 +295,7 @@ fn batch_of_bans_reads_its_accounts_concurrently_and_outlasts_a_failed_request()
     let forward = move |uri: Uri| async move {
         if uri.path().starts_with("/v1/accounts/") {
             barrier.wait().await;
+            tokio::time::sleep(Duration::from_secs(3)).await;
         }
         if uri.path() == "/v1/chain" && request_count.fetch_add(1, Ordering::Relaxed) == 1 {
             return Err(StatusCode::SERVICE_UNAVAILABLE);
@@ -306,8 +312,16 @@ fn batch_of_bans_reads_its_accounts_concurrently_and_outlasts_a_failed_request()
             create_system_request("operator", "set_banned", args)
         )
     }));
+    let start_slot = get_slot(SystemClock.now_us());
     let output = devnet.run_with_input(&format!("tx sign --url {address}"), &input);
     let lines = output.expect_success().parse_json_lines();
+    let bytes = STANDARD.decode(lines[0]["transaction"].as_str().unwrap());
+    let transaction: SignedTransaction = decode(&bytes.unwrap()).unwrap();
+    let lifetime_slots = transaction.body().expiry_slot - start_slot;
+    assert!(
+        lifetime_slots >= DEFAULT_LIFETIME_SLOTS + 6,
+        "{lifetime_slots}"
+    );
     assert_eq!(submit_in_order(&devnet, &lines), vec![Value::Null; 4]);
     assert_eq!(chain_request_count.load(Ordering::Relaxed), 3);
 }
