@@ -83,6 +83,8 @@ pub(super) struct CatchUp<E: Runtime> {
     operations: BTreeMap<String, Operation>,
     results: FuturesUnordered<OperationFuture<E>>,
     remaining_probe_count: u32,
+    /// Whether a peer has answered a connection attempt.
+    has_reached_peer: bool,
     /// The height whose response was too large or too slow, and the round from which it may be so.
     long_run: Option<(u64, u64)>,
     hedge_ticks: u64,
@@ -108,6 +110,7 @@ impl<E: Runtime> CatchUp<E> {
             } else {
                 0
             },
+            has_reached_peer: false,
             long_run: None,
             hedge_ticks: MIN_HEDGE_TICKS,
             tick: 0,
@@ -155,7 +158,10 @@ impl<E: Runtime> CatchUp<E> {
     fn get_outcome(&self) -> Option<CatchUpOutcome> {
         let missing = self.get_missing_heights();
         if missing.is_empty() {
-            return (self.remaining_probe_count == 0).then_some(CatchUpOutcome::Complete);
+            // Stopped peers refuse every probe before a distant one has answered.
+            let has_probed = self.remaining_probe_count == 0
+                && (self.has_reached_peer || self.operations.is_empty());
+            return has_probed.then_some(CatchUpOutcome::Complete);
         }
         if !self
             .shared
@@ -380,6 +386,7 @@ impl<E: Runtime> CatchUp<E> {
         let Ok((peer, fetched)) = result else {
             return;
         };
+        self.has_reached_peer = true;
         self.idle_peers.push_back(peer);
         if let Some(fetched) = fetched {
             let elapsed_ticks = self.tick.saturating_sub(operation.start_tick);

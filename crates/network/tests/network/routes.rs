@@ -267,3 +267,18 @@ fn producer_notices_its_lag_over_a_round_trip_of_1800_ms() {
         assert!(height >= 40, "height={height}");
     });
 }
+
+/// A stopped peer refuses three connections before a distant one has answered the first.
+#[test]
+fn producer_notices_its_lag_over_a_round_trip_of_2200_ms_beside_a_stopped_peer() {
+    run_simulation(async |mut cluster| {
+        cluster.add_producers(1).await;
+        add_producers_at(&mut cluster, 2, 2_200).await;
+        cluster.run_slots(20).await;
+        cluster.kill_node(0);
+        cluster.nodes[2].host.state.lock().is_stalled = true;
+        cluster.run_slots(80).await;
+        let height = cluster.nodes[2].host.get_height();
+        assert!(height >= 60, "height={height}");
+    });
+}
