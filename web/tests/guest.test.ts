@@ -278,6 +278,30 @@ test("a crash that brings back an earlier guest's key and session leaves the lat
   expect(await getField(page, "Player").innerText()).toBe(laterName);
 });
 
+test.each(["Save the key", "Remove the key"])(
+  "%s of an earlier guest that a crash has brought back restores the later guest's key",
+  async (buttonLabel) => {
+    const { page, name } = await startGuest();
+    page.on("dialog", (dialog) => void dialog.accept());
+    await clickButton(page, "End session");
+    await getButton(page, "Remove the key").waitFor();
+    const entries = await page.evaluate(() => Object.fromEntries(Object.entries<unknown>(localStorage)));
+    for (const label of ["Remove the key", "Create an account and play"]) await clickButton(page, label);
+    const laterName = await getField(page, "Player").innerText();
+    await clickButton(page, "End session");
+    await getButton(page, `Continue as ${laterName}`).waitFor();
+    // The page outlives the process that holds `localStorage`.
+    const tab = await openTab(page.context(), new URL("explorer", page.url()).href);
+    await tab.evaluate((values) => void Object.assign(localStorage, values), entries);
+    await getButton(page, `Continue as ${name}`).waitFor();
+    await clickButton(page, buttonLabel);
+    await getButton(page, `Continue as ${laterName}`).waitFor();
+    await reloadWithStorage(page, {});
+    await clickButton(page, `Continue as ${laterName}`);
+    await expectText(getField(page, "Player")).toBe(laterName);
+  },
+);
+
 test("the backup does not replace a key that a page of release 0.3.0 has stored", async () => {
   const [{ page }, other] = [await startGuest(), await startGuest()];
   await clickButton(other.page, "End session");

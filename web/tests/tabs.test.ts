@@ -215,6 +215,101 @@ test("a backup's write that fails when other tabs may send the call is repeated 
   expect(await page.evaluate(script)).toEqual(["executed", 3]);
 });
 
+/** Runs `script` in a page with `client`, `createClient` and `callRoll`, which resolves to an outcome or an error's code. */
+async function runWithClient(script: string): Promise<unknown> {
+  const proxy = await FaultProxy.start(devnet.getUrl());
+  const page = await openPage(browser, `${proxy.url}/explorer`);
+  return page.evaluate(`(async () => {
+    const { Client } = await import("/client.js");
+    const createClient = (options) => new Client(location.origin, { retryTimeoutMs: 60000, ...options });
+    const callRoll = async (client) => {
+      const [arcade, player] = [await client.loadContract("arcade"), await client.getDevnetSigner("player7")];
+      return arcade.callAction(player, "roll", {}).then(({ receipt }) => receipt.outcome, ({ code }) => code);
+    };
+    const client = createClient();
+    ${script}
+  })()`);
+}
+
+/** Closes the database without an event for the first transaction that calls `method` on the backup, as Chromium does on a full disk. */
+function createCloseScript(method: string): string {
+  return `const original = IDBObjectStore.prototype.${method};
+    IDBObjectStore.prototype.${method} = function (...args) {
+      if (this.name === "outbox") {
+        IDBObjectStore.prototype.${method} = original;
+        const { db } = Object.defineProperty(this.transaction, "oncomplete", { set() {} });
+        setTimeout(() => (db.close(), db.dispatchEvent(new Event("close"))));
+      }
+      return original.apply(this, args);
+    };`;
+}
+
+test("a call fails if the database closes during its read, and the next one executes", async () => {
+  const script = `${createCloseScript("getAll")} return [await callRoll(client), await callRoll(client)];`;
+  expect(await raceTimeout(runWithClient(script), 60_000)).toEqual(["storage_failed", "executed"]);
+});
+
+test("a call is not reported as unsent if the database closes during the write of its backup", async () => {
+  const script = `${createCloseScript("put")} return callRoll(client);`;
+  expect(await raceTimeout(runWithClient(script), 60_000)).toBe("executed");
+});
+
+test.each([
+  ["a new client", "callRoll(createClient())"],
+  ["the same client", "callRoll(client)"],
+  [
+    "a client whose read follows another's repeated removal",
+    `(() => {
+      const [{ open }, { promise, resolve }] = [IDBFactory.prototype, Promise.withResolvers()];
+      IDBFactory.prototype.open = function (name) {
+        IDBFactory.prototype.open = open;
+        void createClient().watchTransactions({ onPending: resolve });
+        const request = open.call(this, name);
+        const set = (listener) => request.addEventListener("success", () => promise.then(listener));
+        return Object.defineProperty(request, "onsuccess", { set });
+      };
+      return callRoll(createClient());
+    })()`,
+  ],
+])("a collected call that a crash has brought back into localStorage does not stop %s", async (_, call) => {
+  const script = `let entries;
+    const { put } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.put = function (record) {
+      if ("callId" in record) entries ??= { ...localStorage };
+      return put.call(this, record);
+    };
+    const firstOutcome = await callRoll(client);
+    while (localStorage.length > 0) await new Promise((resolve) => setTimeout(resolve, 10));
+    Object.assign(localStorage, entries);
+    return [firstOutcome, await ${call}];`;
+  expect(await runWithClient(script)).toEqual(["executed", "executed"]);
+});
+
+test.each([0, 60_000])(
+  "a call is not repeated if it is collected during the read of the backup, with the clock set back by %i ms",
+  async (stepMs) => {
+    const script = `const { put, getAll } = IDBObjectStore.prototype;
+    let entry;
+    IDBObjectStore.prototype.put = function (record) {
+      if ("callId" in record) entry = Object.entries(localStorage).find(([key]) => key.includes("/pending/"));
+      return put.call(this, record);
+    };
+    await callRoll(client);
+    localStorage.setItem(...entry);
+    // A watcher of the same client removes the entry, and its record precedes the read.
+    IDBObjectStore.prototype.getAll = function () {
+      IDBObjectStore.prototype.getAll = getAll;
+      const { now } = Date;
+      Date.now = () => now() - ${stepMs};
+      localStorage.removeItem(entry[0]);
+      this.put({ id: entry[0].split("/").pop(), removalTimeMs: Date.now() });
+      return getAll.call(this);
+    };
+    return callRoll(client);`;
+    expect(await runWithClient(script)).toBe("transaction_pending");
+  },
+);
+
 /** Returns a page with a stored call that no node has received, and with the functions `createClient` and `callRoll`. */
 async function openPageWithUnsentCall(setup = ""): Promise<Page> {
   const proxy = await FaultProxy.start(devnet.getUrl());

@@ -17,6 +17,7 @@ export class IndexedStore<T extends { id: string }> {
   /**
    * Runs `update` in a transaction, and returns whether that has committed, or undefined if the browser
    * lacks or denies IndexedDB. There is no timeout, after which an unread backup would count as empty.
+   * The result is also false if the browser closes the database first, although the transaction may have committed.
    */
   async updateStore(
     update: (store: IDBObjectStore) => void,
@@ -26,9 +27,7 @@ export class IndexedStore<T extends { id: string }> {
       const database = await (this.#database ??= this.#openDatabase());
       const transaction = database.transaction(this.#name, "readwrite", { durability });
       update(transaction.objectStore(this.#name));
-      const event = await new Promise<Event>(
-        (resolve) => (transaction.oncomplete = transaction.onabort = resolve),
-      );
+      const event = await waitForEnd(transaction);
       return event.type === "complete";
     };
     // The browser closes the connection, for example when the player clears the site's data.
@@ -90,4 +89,17 @@ export class IndexedStore<T extends { id: string }> {
       };
     });
   }
+}
+
+/** After a failed write, Chromium closes the database, and a queued transaction gets neither `complete` nor `abort`. */
+function waitForEnd(transaction: IDBTransaction): Promise<Event> {
+  const { db: database } = transaction;
+  return new Promise((resolve) => {
+    const handleEnd = (event: Event) => {
+      database.removeEventListener("close", handleEnd);
+      resolve(event);
+    };
+    database.addEventListener("close", handleEnd);
+    transaction.oncomplete = transaction.onabort = handleEnd;
+  });
 }

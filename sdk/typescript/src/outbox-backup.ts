@@ -26,6 +26,8 @@ interface BackupRecord extends SignedTransaction {
 interface RemovalRecord {
   id: string;
   removalTimeMs: number;
+  /** Present once the removal has been repeated, which renews `removalTimeMs`. */
+  firstRemovalTimeMs?: number;
 }
 
 type StoredRecord = BackupRecord | RemovalRecord;
@@ -36,6 +38,7 @@ export class OutboxBackup {
   readonly #claims: TabClaims | undefined;
   #restoration: Promise<boolean> | undefined;
   #hasReadRecords = false;
+  #latestRecords: StoredRecord[] = [];
   #pruningTime = performance.now();
 
   constructor(store: TransactionStore, claims?: TabClaims) {
@@ -43,10 +46,26 @@ export class OutboxBackup {
     this.#claims = claims;
   }
 
-  /** Resolves once `record` is on disk, or to false if that write fails. Its transaction must be in the store already. */
-  async addRecord(record: BackupRecord): Promise<boolean> {
+  /**
+   * Writes `record` through to the disk. Its transaction must be in the store already. The result is unknown
+   * if the browser closes the database without a commit or an abort.
+   */
+  async addRecord(record: BackupRecord): Promise<"written" | "failed" | "unknown"> {
     addMarker(record.id);
-    return (await this.#records.commitRequests((store) => store.put(record), "strict")) !== false;
+    let failure: "failed" | "unknown" = "failed";
+    const isCommitted = await this.#records.commitRequests((store) => {
+      store.put(record);
+      failure = "unknown";
+      store.transaction.addEventListener("abort", () => (failure = "failed"));
+    }, "strict");
+    return isCommitted === false ? failure : "written";
+  }
+
+  /** Returns whether the latest restoration has read a removal of `id` from before the `Date.now()` of `timeMs`. */
+  isRemovedBefore(id: string, timeMs: number): boolean {
+    const record = this.#latestRecords.find((other) => other.id === id);
+    if (!record || "callId" in record) return false;
+    return (record.firstRemovalTimeMs ?? record.removalTimeMs) < timeMs;
   }
 
   /** Releases the claim of `id`, and records its removal from the store, which a crash can undo. Resolves once that record is on disk. */
@@ -70,10 +89,11 @@ export class OutboxBackup {
   }
 
   /** Repeats a removal that the store has lost, or else deletes its record after `REMOVAL_LIFETIME_MS`. */
-  #applyRemoval({ id, removalTimeMs }: RemovalRecord, records: IDBObjectStore): void {
+  #applyRemoval(record: RemovalRecord, records: IDBObjectStore): void {
+    const { id, removalTimeMs, firstRemovalTimeMs = removalTimeMs } = record;
     if (this.#store.hasTransaction(id)) {
       this.#store.removeTransaction(id, false);
-      records.put({ id, removalTimeMs: Date.now() });
+      records.put({ id, removalTimeMs: Date.now(), firstRemovalTimeMs });
     } else if (Date.now() - removalTimeMs > REMOVAL_LIFETIME_MS) records.delete(id);
   }
 
@@ -98,6 +118,7 @@ export class OutboxBackup {
       );
     let records = await this.#records.readRecords();
     if (!records) return false;
+    this.#latestRecords = records;
     let missingIds = records
       .filter((record) => "callId" in record && isMissing(record.id))
       .map(({ id }) => id);

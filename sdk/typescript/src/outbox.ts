@@ -31,6 +31,8 @@ const RESEND_TIMEOUT_MS = 4_000;
 /** A tab that has not replaced its failed transaction after this long may be closed or frozen, and loses that right. */
 const REPLACEMENT_TIMEOUT_MS = 5_000;
 const STORAGE_POLL_INTERVAL_MS = 100;
+/** Browsers round `Date.now()` and `performance.now()` to this. */
+const CLOCK_RESOLUTION_MS = 1;
 
 type Outcome = Receipt | MeterchainError;
 
@@ -92,14 +94,16 @@ export class Outbox {
   ): Promise<T> {
     const intentHash = hashIntent(intent);
     const callId = this.#store.registerCall(intentHash);
+    const getStartTimeMs = recordStartTime();
     try {
       const chainId = await getChainId();
       // A watcher of this client could remove a stored duplicate during the read of the backup.
-      await this.#collectDuplicates(chainId, intentHash);
-      if (this.#backup) {
-        if (!(await this.#backup.restoreTransactions())) throw createStorageError("read");
-        await this.#collectDuplicates(chainId, intentHash);
-      }
+      const listed = this.#listDuplicates(chainId, intentHash);
+      const isRestored = !this.#backup || (await this.#backup.restoreTransactions());
+      // A crash can bring back an entry whose outcome was collected before this call.
+      const uncollected = listed.filter(({ id }) => !this.#backup?.isRemovedBefore(id, getStartTimeMs()));
+      await this.#collectDuplicates([...uncollected, ...this.#listDuplicates(chainId, intentHash)]);
+      if (!isRestored) throw createStorageError("read");
       let replaced: { id: string; outcome: Outcome } | undefined;
       let hasSubmitted = false;
       const findDuplicate = () =>
@@ -135,8 +139,8 @@ export class Outbox {
   }
 
   /** A duplicate that turns out to be decided is removed, but still throws if it was executed, because the caller may not know that. */
-  async #collectDuplicates(chainId: string, intentHash: string): Promise<void> {
-    for (const duplicate of this.#listDuplicates(chainId, intentHash)) {
+  async #collectDuplicates(duplicates: PendingTransaction[]): Promise<void> {
+    for (const duplicate of new Map(duplicates.map((entry) => [entry.id, entry])).values()) {
       const submission = new Submission(duplicate);
       await pollSubmission(this.#transport, submission, 0);
       await this.#finishSubmission(submission);
@@ -166,7 +170,10 @@ export class Outbox {
     return outcome;
   }
 
-  /** Returns whether `submission` may be sent. A failed write cancels it, or is repeated once other tabs may send it. */
+  /**
+   * Returns whether `submission` may be sent. A failed write cancels it, or is repeated once other tabs may send it
+   * or a crash may restore it.
+   */
   async #writeBackup(
     chainId: string,
     callId: string,
@@ -174,8 +181,12 @@ export class Outbox {
     timeoutMs: number,
   ): Promise<boolean> {
     const deadline = performance.now() + timeoutMs;
-    while ((await this.#backup?.addRecord({ ...submission.transaction, chainId, callId })) === false) {
-      submission.cancelIfExclusive(createStorageError("write"));
+    let mayBeWritten = false;
+    while (this.#backup) {
+      const result = await this.#backup.addRecord({ ...submission.transaction, chainId, callId });
+      if (result === "written") break;
+      mayBeWritten ||= result === "unknown";
+      if (!mayBeWritten) submission.cancelIfExclusive(createStorageError("write"));
       if (!submission.result)
         await Promise.all([sleep(POLL_INTERVAL_MS), pollSubmission(this.#transport, submission, 0)]);
       if (submission.result || performance.now() >= deadline) return false;
@@ -349,6 +360,12 @@ export class Outbox {
       .listTransactions(chainId, this.#awaitedIds)
       .filter((stored) => hashIntent(stored) === intentHash);
   }
+}
+
+/** Returns a function that gives the present `Date.now()`, less any later step back of that clock. */
+function recordStartTime(): () => number {
+  const [timeMs, monotonicTimeMs] = [Date.now(), performance.now()];
+  return () => Math.min(timeMs, Date.now() - (performance.now() - monotonicTimeMs) - 2 * CLOCK_RESOLUTION_MS);
 }
 
 function createStorageError(operation: "read" | "write"): MeterchainError {

@@ -73,17 +73,33 @@ function writeGuestFields(chain: ChainInfo, fields: GuestFields): void {
   if (fields.key) storeText(getStorageKey(chain, "public-key"), SecretKey.fromHex(fields.key).publicKey);
 }
 
-/** Replaces the fields in `localStorage` at once, and resolves once their backup is on disk, or to false if that write fails. */
-async function commitGuestFields(chain: ChainInfo, fields: GuestFields): Promise<boolean | undefined> {
+/**
+ * Replaces the fields in `localStorage` at once, and resolves once their backup is on disk, or to false if that write fails.
+ * With `keepsOtherKey`, the backup of a key that a crash has lost from `localStorage` is restored instead of replaced.
+ */
+async function commitGuestFields(
+  chain: ChainInfo,
+  fields: GuestFields,
+  { keepsOtherKey = false } = {},
+): Promise<boolean | undefined> {
   const [id, previousKey] = [chain.chain_id, readGuestFields(chain).key];
   const previousPublicKey = localStorage.getItem(getStorageKey(chain, "public-key"));
   writeGuestFields(chain, fields);
   const isCommitted = await keyBackups.updateRecords((records, store) => {
-    const removedKeys = new Set(records.find((record) => record.id === id)?.removedPublicKeys);
+    const backup = records.find((record) => record.id === id);
+    const removedKeys = new Set(backup?.removedPublicKeys);
+    const isOtherKey =
+      backup?.key &&
+      backup.key !== previousKey &&
+      SecretKey.fromHex(backup.key).publicKey !== previousPublicKey;
+    const keptBackup = keepsOtherKey && isOtherKey ? backup : undefined;
+    if (keptBackup) void restoreGuest(chain);
+    if (keptBackup && fields.key) return;
     if (previousPublicKey) removedKeys.add(previousPublicKey);
     if (previousKey) removedKeys.add(SecretKey.fromHex(previousKey).publicKey);
     if (fields.key) removedKeys.delete(SecretKey.fromHex(fields.key).publicKey);
-    store.put({ ...fields, id, removedPublicKeys: [...removedKeys].slice(-MAX_REMOVED_KEY_COUNT) });
+    const removedPublicKeys = [...removedKeys].slice(-MAX_REMOVED_KEY_COUNT);
+    store.put({ ...(keptBackup ?? fields), id, removedPublicKeys });
   }, "strict");
   if (isCommitted && !fields.key && !readGuestFields(chain).key)
     storeText(getStorageKey(chain, "public-key"), undefined);
@@ -91,11 +107,11 @@ async function commitGuestFields(chain: ChainInfo, fields: GuestFields): Promise
 }
 
 function setGuestState(chain: ChainInfo, state: GuestState | undefined): void {
-  void commitGuestFields(chain, { ...readGuestFields(chain), state });
+  void commitGuestFields(chain, { ...readGuestFields(chain), state }, { keepsOtherKey: true });
 }
 
 export function removeGuest(chain: ChainInfo): void {
-  void commitGuestFields(chain, {});
+  void commitGuestFields(chain, {}, { keepsOtherKey: true });
 }
 
 /**
