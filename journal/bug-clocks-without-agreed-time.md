@@ -16,8 +16,6 @@ No rule can close the gap. The wrong voters see at most `2f` clocks ahead of the
 `f` are Byzantine and up to `f` more are set a year ahead. Following them would date the chain a year ahead for
 good.
 
-A stopped producer counts like a wrong clock. A clock that is [behind the last final block](bug-late-clock-beside-stopped-producers.md)
-now follows `f + 1` others. The slowdown remains if a clock is behind by less than the outage, or if at most `f` are right.
+A stopped producer [counts like a wrong clock](bug-late-clock-beside-stopped-producers.md).
 
-**Tests.** `clock_steps::known_issue_clocks_that_never_agreed_stall_the_chain` and
-`known_issue_clock_that_is_behind_by_less_than_the_outage_costs_slots`.
+**Test.** `clock_steps::known_issue_clocks_that_never_agreed_stall_the_chain`.

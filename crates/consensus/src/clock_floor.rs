@@ -47,16 +47,6 @@ impl ClockFloor {
         (monotonic_us.saturating_add(offset_us).max(slewed_us).max(0)).cast_unsigned()
     }
 
-    /// Returns the latest time that more than `f` clocks have reached, minus the monotonic clock, if a
-    /// final block has proven `time_us` wrong and that time is later than the block.
-    pub fn find_replacement_offset_us(&self, time_us: u64, monotonic_us: u64) -> Option<i64> {
-        let proven_time_us = self.proven_time_us.load(Relaxed);
-        let offset_us = self.supported_offset_us.load(Relaxed);
-        (time_us.saturating_add(MAX_LEAD_US) < proven_time_us
-            && monotonic_us.saturating_add_signed(offset_us) > proven_time_us)
-            .then_some(offset_us)
-    }
-
     /// Continues the bound from its current value, moved to within [`MAX_LEAD_US`] after a new `proven_time_us`.
     pub fn record_proven_time(&self, proven_time_us: u64, monotonic_us: u64) {
         if self.proven_time_us.fetch_max(proven_time_us, Relaxed) >= proven_time_us {

@@ -109,23 +109,6 @@ impl AgreedTime {
         self.confirmation_time_us = 0;
     }
 
-    /// Returns `correction_us`, unless no quorum has agreed on a time since the start and the corrected
-    /// clock is behind a final block. Such a clock is no evidence, so it follows more than `f` others.
-    pub fn replace_disproven_correction(
-        &self,
-        floor: &ClockFloor,
-        correction_us: i64,
-        own_offset_us: i64,
-        now_us: u64,
-    ) -> i64 {
-        let time_us = now_us.saturating_add_signed(own_offset_us.saturating_add(correction_us));
-        (floor.find_replacement_offset_us(time_us, now_us))
-            .filter(|_| self.offset_us.is_none())
-            .map_or(correction_us, |offset_us| {
-                offset_us.saturating_sub(own_offset_us)
-            })
-    }
-
     /// Like [`compute_correction_us`], but it follows a step only once no clock shows the agreed time,
     /// or once at most `f` have shown it for [`MAX_HOLD_US`]. Block time cannot go back, so a step
     /// forward that is later undone would halt the chain.
@@ -291,28 +274,6 @@ mod tests {
             assert_eq!(
                 time.select_correction_us(last_differences_us.clone(), 4, STEP_US, last_time_us),
                 0
-            );
-        }
-    }
-
-    #[test]
-    fn only_a_disproven_clock_without_an_agreed_time_follows_more_than_f_clocks() {
-        const LATER_US: i64 = 60_000_000;
-        for (proven_time_us, later_count, has_agreed, expected_us) in [
-            (30_000_000, 2, false, LATER_US),
-            (30_000_000, 1, false, 0),
-            (30_000_000, 2, true, 0),
-            (1, 2, false, 0),
-        ] {
-            let (floor, mut time) = (ClockFloor::default(), AgreedTime::default());
-            if has_agreed {
-                time.select_correction_us(vec![0; 3], 4, 0, 0);
-            }
-            floor.record_proven_time(proven_time_us, 0);
-            floor.record_clocks([vec![0; 2], vec![LATER_US; later_count]].concat(), 1);
-            assert_eq!(
-                time.replace_disproven_correction(&floor, 0, 0, 1),
-                expected_us
             );
         }
     }

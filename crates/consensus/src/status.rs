@@ -306,13 +306,6 @@ impl ConsensusStatus {
             own_offset_us,
             now_us,
         );
-        let floor = &self.clock.floor;
-        let correction_us = (state.agreed_time).replace_disproven_correction(
-            floor,
-            correction_us,
-            own_offset_us,
-            now_us,
-        );
         self.clock
             .set_correction(correction_us, own_offset_us, now_us);
     }
