@@ -28,4 +28,4 @@ limits: beside two such producers of four, the distant one stayed unreachable fo
 **Changed test.** The new timers changed which messages the simulation loses, and seed 1 of
 `message_loss_of_28_s_makes_a_producer_decline_turns` declined no turn instead of 3. Of seeds 1 to 40, 15 decline at least 3
 with the old timers and 16 with the new ones, with 2,511 final blocks in both cases. The test now checks all 40 runs, and requires 3
-declined turns of 8 seeds, not of seed 1.
+declined turns of 12 seeds, not of seed 1.

@@ -9,5 +9,6 @@ An audit of the [network review](network-review.md) found it. All four have thei
 
 The fixture takes the leader's step at the seal, as the node does.
 
-The simulations pass as first written, with seed 1. They are `message_loss_of_28_s_makes_a_producer_decline_turns` and `delay_of_350_ms_makes_leaders_discard_drafts`,
+The simulations have their first scenarios again, and check them over 40 and 60 seeds, because a change of any timer changes the outcome of
+seed 1. They are `message_loss_of_28_s_makes_a_producer_decline_turns` and `delay_of_350_ms_makes_leaders_discard_drafts`,
 beside the versions that sum several seeds.

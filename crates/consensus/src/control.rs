@@ -163,6 +163,8 @@ impl<A: Application> ControlActor<A> {
                         self.oracle.block(key);
                     }
                     self.update_reachability();
+                    let are_clocks_split = self.status.are_clocks_split();
+                    self.turns.update(|monitor, _| monitor.set_clocks_split(are_clocks_split));
                     timer = Box::pin(context.sleep(interval));
                 }
                 received = self.receiver.recv_with_key() => {

@@ -11,7 +11,9 @@ use meterchain_platform::{PeerFilter, WallClock};
 use meterchain_types::{EpochConfig, Name};
 use parking_lot::Mutex;
 
-use crate::clock_offset::{AgreedTime, CorrectedClock, PeerClock, read_monotonic_us};
+use crate::clock_offset::{
+    AgreedTime, CorrectedClock, PeerClock, are_offsets_split, read_monotonic_us,
+};
 use crate::turns::{TurnMonitor, Turns};
 use crate::{BuildTracker, ConsensusConfig, ProducerReport};
 
@@ -308,6 +310,18 @@ impl ConsensusStatus {
         );
         self.clock
             .set_correction(correction_us, own_offset_us, now_us);
+    }
+
+    /// Returns [`are_offsets_split`] for the local clock and those of the answering peers.
+    pub(crate) fn are_clocks_split(&self) -> bool {
+        let now_us = (self.clock.read_monotonic_us)();
+        let own_offset_us = self.clock.local.now_us().wrapping_sub(now_us).cast_signed();
+        let state = self.state.lock();
+        let offsets_us = (state.peers.values()).filter_map(|peer| peer.clock.get_offset_us());
+        are_offsets_split(
+            offsets_us.chain([own_offset_us]).collect(),
+            state.peers.len() + 1,
+        )
     }
 
     fn is_recent(&self, peer: &Peer, current_tick: u64) -> bool {

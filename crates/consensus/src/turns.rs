@@ -57,10 +57,12 @@ impl Turns {
     pub fn update<T>(&self, action: impl FnOnce(&mut TurnMonitor, SystemTime) -> T) -> T {
         let (mut monitor, now) = (self.monitor.lock(), (self.read_clock)());
         let previous_time = monitor.get_expiry().map(|expiry| expiry.time);
+        let previous_deadline = monitor.get_raised_deadline();
         let result = action(&mut monitor, now);
         if monitor
             .get_expiry()
             .is_some_and(|expiry| previous_time.is_none_or(|time| expiry.time < time))
+            || monitor.get_raised_deadline() < previous_deadline
         {
             self.expiry_changes.notify_one();
         }

@@ -84,6 +84,8 @@ pub(crate) struct TurnMonitor {
     fault_bound: usize,
     reputation: Reputation,
     is_reachable: Vec<bool>,
+    /// Whether votes may wait for clocks, which a longer view timeout would only prolong.
+    are_clocks_split: bool,
     views: BTreeMap<u64, ViewRecord>,
     turn: Option<Turn>,
     /// The views that this producer has ended early since the last finalization.
@@ -103,6 +105,7 @@ impl TurnMonitor {
         Self {
             reputation: Reputation::new(producer_count, fault_bound),
             is_reachable: vec![true; producer_count],
+            are_clocks_split: false,
             views: BTreeMap::new(),
             turn: None,
             expiry_count: 0,
@@ -123,6 +126,10 @@ impl TurnMonitor {
 
     pub fn set_reachable(&mut self, index: usize, is_reachable: bool) {
         self.is_reachable[index] = is_reachable;
+    }
+
+    pub fn set_clocks_split(&mut self, are_clocks_split: bool) {
+        self.are_clocks_split = are_clocks_split;
     }
 
     pub fn enter_view(&mut self, view: u64, now: SystemTime) {
@@ -297,13 +304,7 @@ impl TurnMonitor {
         let Some(turn) = &self.turn else {
             return (None, deadline);
         };
-        // After the first timeout, `deadline` only times the retransmissions of the vote.
-        let deadline = match self.reputation.get_view_timeout() {
-            Some(timeout) if turn.was_leader_awaited.is_none() && self.is_leader_awaited(turn) => {
-                deadline.max(turn.entry_time + timeout)
-            }
-            _ => deadline,
-        };
+        let deadline = (self.get_raised_deadline()).map_or(deadline, |time| time.max(deadline));
         let end_time =
             self.extension_start_time.unwrap_or(turn.entry_time) + MAX_EXTENDED_VIEW_TIME;
         let extend = |time: SystemTime, cause_time: Option<SystemTime>| {
@@ -321,10 +322,27 @@ impl TurnMonitor {
         )
     }
 
-    /// Returns whether the leader of `turn` is reachable, and neither producer has abandoned the view.
+    /// Returns the end of a slow network's view timeout, while the current view can still become final.
+    pub fn get_raised_deadline(&self) -> Option<SystemTime> {
+        let (turn, timeout) = (self.turn.as_ref()?, self.reputation.get_view_timeout()?);
+        let record = self.views.get(&turn.view);
+        let absent_indexes = (0..self.is_reachable.len()).filter(|index| {
+            !self.is_reachable[*index]
+                || record.is_some_and(|record| record.nullify_voters.contains(index))
+        });
+        // After the first timeout, the engine's timer only times the retransmissions of the vote.
+        (turn.was_leader_awaited.is_none()
+            && self.is_leader_awaited(turn)
+            && absent_indexes.count() <= self.fault_bound)
+            .then(|| turn.entry_time + timeout)
+    }
+
+    /// Returns whether the leader of `turn` is reachable, neither producer has abandoned the view, and
+    /// the clocks do not explain a delay.
     fn is_leader_awaited(&self, turn: &Turn) -> bool {
         let record = self.views.get(&turn.view);
         self.is_reachable[turn.leader]
+            && !self.are_clocks_split
             && !turn.has_declined
             && turn.expiry_reason.is_none()
             && record.is_none_or(|record| !record.nullify_voters.contains(&turn.leader))

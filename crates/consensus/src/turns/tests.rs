@@ -354,3 +354,21 @@ fn views_between_two_final_blocks_share_one_limit() {
         fixture.enter_next_view();
     }
 }
+
+/// A producer of release 0.3.0 votes to nullify at the configured timeout.
+#[test]
+fn raised_view_timeout_ends_once_the_view_cannot_become_final() {
+    let mut fixture = Fixture::new();
+    for _ in 0..7 {
+        fixture.now += Duration::from_millis(1_500);
+        fixture.monitor.record_timeout();
+        (fixture.monitor).record_nullification(fixture.view, fixture.now);
+        fixture.enter_next_view();
+    }
+    (10..16).for_each(|index| fixture.monitor.set_reachable(index, false));
+    let (_, deadline) = fixture.monitor.extend_timeouts(fixture.now, fixture.now);
+    assert_eq!(deadline, fixture.now + Duration::from_secs(3));
+    fixture.monitor.record_nullify_vote(16, fixture.view);
+    let (_, deadline) = fixture.monitor.extend_timeouts(fixture.now, fixture.now);
+    assert_eq!(deadline, fixture.now);
+}

@@ -232,6 +232,32 @@ fn chain_slows_down_when_the_syncs_of_every_quorum_outlast_the_timeouts() {
         });
 }
 
+#[test]
+fn chain_slows_down_with_slow_syncs_while_f_producers_are_down() {
+    let cases = [(4, 600, 10), (7, 1_000, 6), (4, 2_000, 3)];
+    cases
+        .into_par_iter()
+        .for_each(|(producer_count, sync_ms, min_block_count)| {
+            let mut scenario = Scenario::new(1, producer_count, 120_000);
+            let crash = Fault::Crash(DiskFault::Kill);
+            scenario.add_fault(3_000, 117_000, 0..producer_count / 3, crash);
+            scenario.add_fault(
+                5_000,
+                115_000,
+                0..producer_count,
+                Fault::SlowDisk { sync_ms },
+            );
+            let blocks = run_checked(&scenario).producers.into_iter();
+            let block_count = blocks
+                .filter(|(time_ms, _)| (70_000..120_000).contains(time_ms))
+                .count();
+            assert!(
+                block_count >= min_block_count,
+                "block_count={block_count}, producer_count={producer_count}, sync_ms={sync_ms}"
+            );
+        });
+}
+
 /// The leader stops either while the view timeout is still raised, or after it has been reset.
 #[test]
 fn leader_that_stops_after_slow_syncs_have_ended_delays_no_block_beyond_1_s() {

@@ -400,7 +400,7 @@ fn message_loss_of_28_s_makes_a_producer_decline_turns() {
         .map(count_declined_turns)
         .collect();
     let seed_count = counts.iter().filter(|count| **count >= 3).count();
-    assert!(seed_count >= 8, "{counts:?}");
+    assert!(seed_count >= 12, "{counts:?}");
 }
 
 /// Any change of a timer changes a seed's random delays, and a third of the seeds discard under 2 drafts.
