@@ -201,6 +201,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [browser-crash-restores-removed-key](bug-browser-crash-restores-removed-key.md): A crash of the browser could bring back a guest's removed key.
 - [call-dropped-after-unban](bug-call-dropped-after-unban.md): A call that a ban had removed stayed pending after the ban, and expired.
 - [callee-uses-reservation](bug-callee-uses-reservation.md): Under protocol versions 1 and 2, a callee could use up the reservation of a draw.
+- [calls-hang-after-full-disk](bug-calls-hang-after-full-disk.md): Every call of a page hung after the disk had been full.
 - [capacity-lowers-cpu-limit](bug-capacity-lowers-cpu-limit.md): `--capacity` lowered `max_transaction_cpu_us` silently and for good.
 - [censoring-parent-is-kept](bug-censoring-parent-is-kept.md): A follower kept a relay parent that dropped its transactions.
 - [changed-archive-index](bug-changed-archive-index.md): Someone who could write to the archive could hide transactions from lookups.
@@ -213,6 +214,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [clock-steps-stall-chain](bug-clock-steps-stall-chain.md): More than `f` clocks that stepped stalled the chain, and a repaired step forward halted it.
 - [clock-taken-for-block-time](bug-clock-taken-for-block-time.md): Two uses of the clock were wrong while block time was ahead of it.
 - [cold-keys-cancel-loss](bug-cold-keys-cancel-loss.md): The CPU time of many cold keys could end only the losing path.
+- [collected-call-pending-after-crash](bug-collected-call-pending-after-crash.md): After a browser crash, a new transfer got an earlier one's receipt.
 - [collected-transaction-pending-again](bug-collected-transaction-pending-again.md): A collected purchase became pending again, and the next identical purchase got its receipt.
 - [command-fails-over-to-abandoned-branch](bug-command-fails-over-to-abandoned-branch.md): A running export failed over to a node on an abandoned branch.
 - [command-range-start](bug-command-range-start.md): `--from 0`, a future start and an inverted range gave empty exports and totals.
@@ -253,6 +255,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [detached-index-goes-stale](bug-detached-index-goes-stale.md): An index that left its table stayed readable and went stale.
 - [disk-outage-suspends-game](bug-disk-outage-suspends-game.md): After an outage of all disks, a game stayed stopped for 39 s more.
 - [distant-producer-loses-mesh](bug-distant-producer-loses-mesh.md): A producer 1.8 s away did not regain its consensus connections.
+- [distant-voter-halts-chain](bug-distant-voter-halts-chain.md): A distant producer stayed behind once another had stopped, and the chain halted.
 - [division-overflow-charged](bug-division-overflow-charged.md): A division that overflowed was charged.
 - [dropped-call-stays-pending](bug-dropped-call-stays-pending.md): A call that the node would never offer again stayed `pending`.
 - [duplicate-causes-retryable-error](bug-duplicate-causes-retryable-error.md): A second tab got an error that invited it to repeat the first tab's call.
@@ -364,6 +367,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [non-voters-count-as-fast](bug-non-voters-count-as-fast.md): Producers that never voted counted towards the quorum for which blocks were sized.
 - [obsolete-lost-record](bug-obsolete-lost-record.md): The record of a filled gap made later damage look permanent.
 - [old-commands-fail-on-roles](bug-old-commands-fail-on-roles.md): The commands of 0.2.0 fail on an account with a role once the nodes are upgraded.
+- [old-guest-overwrites-new-backup](bug-old-guest-overwrites-new-backup.md): Saving or removing one guest's key destroyed the only copy of another's.
 - [old-node-omits-sponsored](bug-old-node-omits-sponsored.md): Beside a 0.2.0 node, histories and totals could miss what a sponsor had paid.
 - [old-tab-leaves-backup](bug-old-tab-leaves-backup.md): A call that only a tab of release 0.3.0 collected was reported again.
 - [one-rejection-throttles-sender](bug-one-rejection-throttles-sender.md): One rejection that waited for room in a block throttled its sender.

@@ -8,7 +8,8 @@ The distant one stayed 6 to 13 blocks behind and reported no lag. Release 0.3.0 
 **Cause.** A requested catch-up ended after three connection attempts. The stopped peer refused one in each tick, before
 any handshake with a live peer had ended.
 
-**Fix.** Until a peer has answered, the catch-up also waits for the attempts that it has started.
+**Fix.** Until a peer has answered, the catch-up also waits for the attempts that it has started. The chain then
+continued in 6 of 6 runs, after a pause of 8 to 14 s.
 
 **Cost.** If every peer that it tries is stopped or frozen, such a catch-up lasts until the handshake's timeout.
 

@@ -170,6 +170,10 @@ async function callWithFault(setup: string): Promise<unknown> {
     return { code, storedCount: Object.keys(localStorage).filter((key) => !key.includes("/backup/")).length };
   })()`;
   const result = await page.evaluate<object>(script);
+  // The record of the backup's removal stays only while IndexedDB fails.
+  await page.reload();
+  expect(await page.evaluate(PENDING_COUNT_SCRIPT)).toBe(0);
+  await expect.poll(() => page.evaluate(() => Object.keys(localStorage))).toEqual([]);
   return { ...result, isSent: proxy.paths.some((path) => path.includes("/v1/transactions")) };
 }
 

@@ -293,7 +293,9 @@ describe("with a node of an earlier release", () => {
 
   test("a history continues from a newer node's cursor", async () => {
     const overrideBody = (url: URL) =>
-      (url.searchParams.get("cursor") ?? "7-2") === "7-2" ? undefined : createError("malformed");
+      /^\/v1\/(blocks|epochs)\//.test(url.pathname) || url.searchParams.get("cursor") === "7-2"
+        ? undefined
+        : createError("malformed");
     const client = createClient([new ScriptedNode({ overrideBody })]);
     const page = client.getAccountHistory("alice", { cursor: `7-2-90-95-${"a".repeat(64)}` });
     expect(await getOutcome(page)).toMatchObject({ height: 90 });
