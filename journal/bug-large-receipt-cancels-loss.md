@@ -20,10 +20,12 @@ extend the view by 16 µs for each byte, also if they have not entered it yet. A
 | Before | 20, 10 | 20 |
 | After, two runs | 26, 24 and 20, 30 | 1 and 0 |
 
+[Smaller receipts count by their sum](bug-small-receipts-cancel-loss.md), and [a chunk's arrival](bug-announcement-prolongs-failover.md) shortens the extension.
+
 **What remains.** A view lasts at most 4 s. In the simulator, 248 KB were drawn again among four producers at 1 Mbit/s, and
 once among seven at 5 Mbit/s. Voters of release 0.3.0 drop the announcement.
 
-**Cost.** The block is late instead, by about 0.3 s at 10 Mbit/s. A leader that fails after an announcement is skipped up to 4 s later.
+**Cost.** The block is late instead, by about 0.3 s at 10 Mbit/s. A leader that fails between an announcement and its chunk is skipped up to 4 s later.
 
 **Test.** `large_receipt_keeps_its_draw_on_a_thin_link` counts the streams of each draw.
 `known_issue_large_receipt_keeps_its_draw_at_1_mbit` is expected to fail, and only if a small receipt keeps its draw there.

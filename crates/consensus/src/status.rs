@@ -222,6 +222,7 @@ impl ConsensusStatus {
     }
 
     /// Extends `view` for a chunk of `byte_count` bytes, if `sender` leads it. `None` is this producer.
+    /// A `byte_count` of 0 reports that the announced chunks have arrived.
     pub fn record_transfer(
         &self,
         sender: Option<Name>,

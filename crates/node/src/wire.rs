@@ -103,10 +103,12 @@ pub enum FlowMessage {
     Report(VoterReport),
     /// Answers a request for reports. A voter of release 0.3.0 drops fragments, and does not send it.
     AcceptsFragments,
-    /// Precedes a chunk with a large receipt, behind which the leader's beacons wait on a thin link.
+    /// Precedes a chunk with large receipts, behind which the leader's beacons wait on a thin link.
     /// A voter of release 0.3.0 drops it.
     LargeChunk {
-        /// The size of the chunk's entries.
+        /// The chunk's index.
+        index: u32,
+        /// The size of its entries, and of the large receipts that were sent since the last announcement.
         byte_count: u32,
     },
 }

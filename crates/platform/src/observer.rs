@@ -34,8 +34,11 @@ pub enum NodeEvent {
     DraftDiscarded,
     /// The leader sent a chunk again to a voter that missed it.
     ChunkRepaired,
-    /// The leader announced a chunk with a large receipt that can depend on a draw.
-    ChunkAnnounced,
+    /// The leader streamed a receipt.
+    ReceiptStreamed {
+        /// Its encoded size.
+        byte_count: usize,
+    },
     /// The leader declined because it had not replayed the parent.
     ParentMissing,
     /// The node asked a producer for a block whose stream was incomplete.

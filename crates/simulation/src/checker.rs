@@ -16,6 +16,9 @@ use parking_lot::Mutex;
 
 use crate::scenario::MAX_COMMON_CLOCK_OFFSET_MS;
 
+/// Only the calls of `Fault::LargeReceipt` have receipts of this size.
+pub(crate) const LARGE_RECEIPT_BYTES: usize = 4_000;
+
 /// A quorum includes a producer whose clock is at most the common offset ahead. It votes up to
 /// 100 ms early, and as a leader it may date a block one slot after such a parent.
 const MAX_BLOCK_LEAD_US: u64 = (MAX_COMMON_CLOCK_OFFSET_MS as u64 + 100 + 500) * 1_000;
@@ -168,7 +171,7 @@ impl Checker {
             self.latencies_ms
                 .extend(submission_time_us.map(|time_us| (true_time_us - time_us) / 1_000));
             check_inputs(entry, block_time_us);
-            let is_large = get_encoded_length(&entry.receipt) >= 16 << 10;
+            let is_large = get_encoded_length(&entry.receipt) >= LARGE_RECEIPT_BYTES;
             self.add_count("chain.large_receipts", is_large.into());
             self.charge_sender(entry, block.header.slot);
             self.add_count(

@@ -12,7 +12,7 @@ use tracing::{Event, Subscriber};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 
-use crate::checker::SharedChecker;
+use crate::checker::{LARGE_RECEIPT_BYTES, SharedChecker};
 use crate::runtime::{charge_execution, get_current_task};
 
 type Fields = BTreeMap<&'static str, String>;
@@ -95,7 +95,8 @@ fn check_event(checker: &SharedChecker, event: NodeEvent) {
         NodeEvent::BoundaryRepeated => "consensus.repeated_boundaries",
         NodeEvent::DraftDiscarded => "node.discarded_drafts",
         NodeEvent::ChunkRepaired => "node.repaired_chunks",
-        NodeEvent::ChunkAnnounced => "node.announced_chunks",
+        NodeEvent::ReceiptStreamed { byte_count } if byte_count < LARGE_RECEIPT_BYTES => return,
+        NodeEvent::ReceiptStreamed { .. } => "node.streamed_large_receipts",
         NodeEvent::ParentMissing => "node.declined_turns",
         NodeEvent::BlockRequested => "node.block_requests",
     };

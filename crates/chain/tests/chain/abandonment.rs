@@ -492,7 +492,7 @@ fn long_run_within_its_limit_reports_a_delay_only_after_a_draw() {
         &[Reserve(20_000_000), Draw(1), Loop(100_000)],
         &[Reserve(200_000_000), Draw(1)],
     ];
-    let results = scripts.map(has_reported_delay);
+    let results = scripts.map(|script| has_reported_delay(&[script]));
     assert_eq!(results, [true, true, false, false, false]);
 }
 
@@ -501,7 +501,7 @@ fn long_run_within_its_limit_reports_a_delay_only_after_a_draw() {
 #[test]
 #[should_panic(expected = "known issue: a CPU limit can stop a draw that has no extension")]
 fn known_issue_draw_with_a_smaller_reservation_extends_its_view_before_16_ms() {
-    let has_reported = |fuel| has_reported_delay(&[Reserve(fuel), Draw(1), Loop(100_000)]);
+    let has_reported = |fuel| has_reported_delay(&[&[Reserve(fuel), Draw(1), Loop(100_000)]]);
     assert!(has_reported(100_000_000));
     assert!(
         has_reported(90_000_000),
@@ -509,17 +509,43 @@ fn known_issue_draw_with_a_smaller_reservation_extends_its_view_before_16_ms() {
     );
 }
 
-/// Runs `script`, which must succeed, on a clock that advances by 1 ms at each reading.
-fn has_reported_delay(script: &[Step]) -> bool {
+/// The second call can read the draw's result, and run for long only after a loss.
+#[test]
+#[should_panic(expected = "known issue: a long call after its block's draw has no extension")]
+fn known_issue_long_call_after_a_draw_of_its_block_reports_a_delay() {
+    assert!(has_reported_delay(&[&[
+        Reserve(20_000_000),
+        Draw(1),
+        Loop(500_000)
+    ]]));
+    assert!(
+        has_reported_delay(&[&[Reserve(1_000_000), Draw(1)], &[Loop(500_000)]]),
+        "known issue: a long call after its block's draw has no extension"
+    );
+}
+
+/// Runs `scripts`, which must succeed, in one block on a clock that advances by 1 ms at each reading.
+/// Every reported delay must be a [`DelayKind::LongRun`].
+fn has_reported_delay(scripts: &[&[Step]]) -> bool {
     let chain = create_chain_with_rules(Rules::LATEST, 1_000);
     let has_reported = Rc::new(Cell::new(false));
     let flag = has_reported.clone();
-    let (calls, mut builder) = ([sign_script(&chain, script, 200_000)], chain.start_block());
+    let calls = Vec::from_iter(
+        scripts
+            .iter()
+            .map(|script| sign_script(&chain, script, 200_000)),
+    );
+    let mut builder = chain.start_block();
     let report = observe_disk_waits(
-        move |kind| flag.set(kind == DelayKind::LongRun),
+        move |kind| {
+            assert_eq!(kind, DelayKind::LongRun);
+            flag.set(true);
+        },
         || builder.execute_batch(&calls, TrialLimit::NONE, |_| false),
     );
-    assert_eq!(report.unwrap().entries[0].receipt.error_code, None);
+    let error_codes =
+        Vec::from_iter((report.unwrap().entries.iter()).map(|entry| entry.receipt.error_code));
+    assert_eq!(error_codes, vec![None; scripts.len()]);
     has_reported.get()
 }
 

@@ -23,6 +23,8 @@ use super::reputation::{ProducerReport, Reputation, SkipReason};
 const VIEW_WINDOW: u64 = 16;
 /// The time for each byte of an announced chunk: that of four copies at 2 Mbit/s.
 const TRANSFER_TIME_PER_BYTE: Duration = Duration::from_micros(16);
+/// The copies that can follow this producer's own on the leader's link.
+const REMAINING_COPY_COUNT: u32 = 3;
 
 /// When and why the current view ends, unless the leader makes progress first. Without a reason,
 /// a probe is due instead.
@@ -41,9 +43,19 @@ struct ViewRecord {
     are_votes_rated: bool,
     /// Whether the block is this producer's own, and too small.
     is_block_small: bool,
-    /// The leader's latest request for more time, which can precede the view. For an announced chunk,
-    /// it is the time by which that should have arrived.
+    /// The leader's latest request for more time, which can precede the view.
     request_time: Option<SystemTime>,
+    transfer: Option<Transfer>,
+}
+
+/// The chunks that the leader has announced since all earlier announced ones had arrived.
+#[derive(Clone, Copy)]
+struct Transfer {
+    start_time: SystemTime,
+    /// When every voter should have them.
+    end_time: SystemTime,
+    /// When this producer had them all.
+    arrival_time: Option<SystemTime>,
 }
 
 /// A request to all peers, made while the leader was overdue.
@@ -74,6 +86,8 @@ struct Turn {
     was_leader_awaited: Option<bool>,
     /// The latest request for more time.
     extension_time: Option<SystemTime>,
+    /// The end of the view's [`Transfer`].
+    transfer_time: Option<SystemTime>,
     /// When this producer's own work last kept it from voting, after [`LEADER_TIMEOUT`].
     work_time: Option<SystemTime>,
 }
@@ -163,6 +177,7 @@ impl TurnMonitor {
             has_declined: false,
             was_leader_awaited: None,
             extension_time: None,
+            transfer_time: None,
             work_time: None,
         });
         // A CPU limit or a thin link can keep the leader from repeating the request of its draft.
@@ -170,6 +185,7 @@ impl TurnMonitor {
         if let Some(time) = request_time.filter(|time| now < *time + EXTENSION_TIME) {
             self.extend_turn(time);
         }
+        self.apply_transfer(view, now);
     }
 
     /// Returns whether this producer should decline `view` because its peers skip it.
@@ -185,15 +201,21 @@ impl TurnMonitor {
         if self.epoch.get_leader_index(view) != Some(sender) {
             return;
         }
-        if let Some(turn) = self
-            .turn
-            .as_mut()
-            .filter(|turn| turn.view == view && turn.beacon_time.is_some())
-        {
+        let Some(turn) = self.turn.as_mut().filter(|turn| turn.view == view) else {
+            return;
+        };
+        let time = now.min(turn.entry_time + elapsed);
+        if turn.beacon_time.is_some() {
             turn.measure_beacon_age(now);
-            turn.beacon_time = turn
-                .beacon_time
-                .max(Some(now.min(turn.entry_time + elapsed)));
+            turn.beacon_time = turn.beacon_time.max(Some(time));
+        } else if let Some(transfer) = self.views.get(&view).and_then(|record| record.transfer)
+            && (transfer.arrival_time).is_some_and(|arrival_time| arrival_time <= time)
+            && now <= time + turn.beacon_age_limit / 2
+            && turn.extension_time.is_none()
+            && !turn.has_proposal
+        {
+            // This beacon has followed the announced chunks without a delay, so the link is free again.
+            turn.beacon_time = Some(time);
         }
     }
 
@@ -201,7 +223,7 @@ impl TurnMonitor {
     /// producer that has skipped the leader counts only towards a nullification.
     pub fn record_extension(&mut self, sender: usize, view: u64, now: SystemTime) {
         if self.epoch.get_leader_index(view) == Some(sender) {
-            self.record_request(view, Duration::ZERO, now);
+            self.record_request(view, now);
         } else if let Some(turn) = &self.turn
             && turn.view == view
             && turn.is_overdue(now)
@@ -211,8 +233,8 @@ impl TurnMonitor {
         }
     }
 
-    /// Records that the leader of `view` starts to send a chunk of `byte_count` bytes, which delays its
-    /// further requests. `sender` is `None` for this producer.
+    /// Records that the leader of `view` starts to send `byte_count` bytes, which delays its beacons and
+    /// requests, or with 0 that all of those have arrived. `sender` is `None` for this producer.
     pub fn record_transfer(
         &mut self,
         sender: Option<Name>,
@@ -221,20 +243,46 @@ impl TurnMonitor {
         now: SystemTime,
     ) {
         let leader = self.epoch.get_leader(view).map(|leader| leader.name);
-        if sender.is_none() || sender == leader {
-            self.record_request(view, TRANSFER_TIME_PER_BYTE * byte_count, now);
+        if (sender.is_none() || sender == leader)
+            && let Some(record) = self.get_view_record(view)
+        {
+            let previous = record.transfer;
+            let start_time = (previous.filter(|transfer| transfer.arrival_time.is_none()))
+                .map_or(now, |transfer| transfer.start_time);
+            let end_time = previous.map_or(now, |transfer| transfer.end_time.max(now))
+                + TRANSFER_TIME_PER_BYTE * byte_count;
+            let max_duration = match byte_count {
+                0 => REMAINING_COPY_COUNT * now.duration_since(start_time).unwrap_or_default(),
+                _ => MAX_EXTENDED_VIEW_TIME,
+            };
+            record.transfer = Some(Transfer {
+                start_time,
+                end_time: end_time.min(now + max_duration),
+                arrival_time: (byte_count == 0).then_some(now),
+            });
+            self.apply_transfer(view, now);
         }
     }
 
-    fn record_request(&mut self, view: u64, transfer_time: Duration, now: SystemTime) {
+    /// Extends `view` for its transfer and suspends its beacons' age limit, if it is the current view.
+    fn apply_transfer(&mut self, view: u64, now: SystemTime) {
+        if let Some(turn) = self.turn.as_mut().filter(|turn| turn.view == view)
+            && let Some(transfer) = self.views.get(&view).and_then(|record| record.transfer)
+            && now < transfer.end_time + EXTENSION_TIME
+        {
+            turn.transfer_time = Some(transfer.end_time);
+            turn.beacon_time = None;
+            self.extension_start_time.get_or_insert(turn.entry_time);
+        }
+    }
+
+    fn record_request(&mut self, view: u64, now: SystemTime) {
         let Some(record) = self.get_view_record(view) else {
             return;
         };
-        let time = (record.request_time.unwrap_or(now).max(now) + transfer_time)
-            .min(now + MAX_EXTENDED_VIEW_TIME);
-        record.request_time = Some(time);
+        record.request_time = Some(now);
         if self.turn.as_ref().is_some_and(|turn| turn.view == view) {
-            self.extend_turn(time);
+            self.extend_turn(now);
         }
     }
 
@@ -316,10 +364,7 @@ impl TurnMonitor {
             time: extend(expiry.time, turn.work_time),
             ..expiry
         });
-        (
-            expiry,
-            extend(deadline, turn.work_time.max(turn.extension_time)),
-        )
+        (expiry, extend(deadline, turn.get_delay_time()))
     }
 
     /// Returns the end of a slow network's view timeout, while the current view can still become final.
@@ -380,7 +425,7 @@ impl TurnMonitor {
     /// Skips the leader of `turn` for one rotation per slot of its extension, so that `f` leaders
     /// that prolong their views take only a part of the time.
     fn rate_duration(&mut self, turn: &Turn, now: SystemTime) {
-        if let Some(end_time) = turn.work_time.max(turn.extension_time)
+        if let Some(end_time) = turn.get_delay_time()
             && let Ok(delay) = (end_time.min(now).min(turn.get_latest_end()))
                 .duration_since(turn.entry_time + CERTIFICATION_TIMEOUT)
         {
@@ -602,6 +647,11 @@ impl Turn {
     /// Returns whether a vote at `now` is late, and the view can still be extended.
     fn is_overdue(&self, now: SystemTime) -> bool {
         (self.entry_time + LEADER_TIMEOUT..self.get_latest_end()).contains(&now)
+    }
+
+    /// Returns the latest of the times that extend the view.
+    fn get_delay_time(&self) -> Option<SystemTime> {
+        (self.work_time.max(self.extension_time)).max(self.transfer_time)
     }
 
     fn get_latest_end(&self) -> SystemTime {

@@ -280,6 +280,70 @@ fn announced_chunks_extend_a_view_by_their_size_and_cost_no_turn_if_they_arrive_
     assert_eq!(fixture.count_turns(8, |_| Vec::new())[..2], [8, 8]);
 }
 
+/// Announces 243 KB, and returns after `delay_ms`.
+fn create_transfer_fixture(has_arrived: bool, delay_ms: u64) -> Fixture {
+    let mut fixture = Fixture::new();
+    let leader = "producer".parse().ok();
+    (fixture.monitor).record_transfer(leader, fixture.view, 243_000, fixture.now);
+    fixture.now += Duration::from_millis(delay_ms);
+    if has_arrived {
+        (fixture.monitor).record_transfer(leader, fixture.view, 0, fixture.now);
+    }
+    fixture
+}
+
+#[test]
+fn arrival_of_the_announced_chunks_shortens_the_extension_by_their_speed() {
+    for (has_arrived, delay_ms, expected_ms) in
+        [(true, 20, 1_060), (true, 500, 2_500), (false, 20, 3_980)]
+    {
+        let mut fixture = create_transfer_fixture(has_arrived, delay_ms);
+        let (_, deadline) = fixture.monitor.extend_timeouts(fixture.now, fixture.now);
+        assert_eq!(deadline, fixture.now + Duration::from_millis(expected_ms));
+    }
+}
+
+#[test]
+fn prompt_beacon_after_the_announced_chunks_restores_the_age_limit() {
+    for (has_arrived, elapsed_ms, age_ms, has_request, expected) in [
+        (true, 25, 0, false, Some(SkipReason::Silent)),
+        (false, 25, 0, false, None),
+        (true, 15, 10, false, None),
+        (true, 25, 100, false, None),
+        (true, 25, 0, true, None),
+    ] {
+        let mut fixture = create_transfer_fixture(has_arrived, 20);
+        if has_request {
+            (fixture.monitor).record_extension(0, fixture.view, fixture.now);
+        }
+        fixture.now += Duration::from_millis(elapsed_ms + age_ms - 20);
+        let elapsed = Duration::from_millis(elapsed_ms);
+        (fixture.monitor).record_beacon(0, fixture.view, elapsed, fixture.now);
+        assert_eq!(fixture.get_expiry().map(|(_, reason)| reason), expected);
+    }
+}
+
+/// A player causes such requests with short draws that reserve 100 million fuel.
+#[test]
+#[should_panic(expected = "known issue: a draw's request delays the skip of a failed leader")]
+fn known_issue_failed_leader_is_skipped_within_its_slot_after_a_request() {
+    let is_skipped = |has_request: bool| {
+        let mut fixture = Fixture::new();
+        if has_request {
+            (fixture.monitor).record_extension(0, fixture.view, fixture.now);
+        }
+        fixture.send_beacons(8, 25);
+        fixture
+            .get_expiry()
+            .is_some_and(|(delay_ms, _)| delay_ms < 300)
+    };
+    assert!(is_skipped(false));
+    assert!(
+        is_skipped(true),
+        "known issue: a draw's request delays the skip of a failed leader"
+    );
+}
+
 #[test]
 fn leader_that_extends_its_view_loses_a_turn_for_each_slot() {
     let mut fixture = Fixture::new();

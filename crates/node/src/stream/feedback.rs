@@ -216,7 +216,7 @@ impl StreamFeedback {
                 let reply = FlowMessage::ProbeReply(self.capacity.lock().storage);
                 send_flow_message(mesh, &[peer], round, reply);
             }
-            FlowMessage::LargeChunk { byte_count } => {
+            FlowMessage::LargeChunk { byte_count, .. } => {
                 (mesh.status).record_transfer(Some(peer), (round.epoch, round.view), byte_count);
             }
             _ if round != stream.round => {}

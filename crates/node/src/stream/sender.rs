@@ -17,8 +17,10 @@ use super::feedback::send_flow_message;
 use crate::peers::Mesh;
 use crate::wire::{BlockMessage, Chunk, ChunkSigner, FlowMessage, Round, encode_message};
 
-/// The copies of a smaller receipt do not delay a beacon beyond its age limit at 10 Mbit/s.
-const MIN_ANNOUNCED_RECEIPT_BYTES: usize = 16 << 10;
+/// The bytes of a receipt beyond this size are its excess. Without any, it is about as large as its transaction.
+const ORDINARY_RECEIPT_BYTES: usize = 256;
+/// The copies of a smaller excess do not delay a beacon beyond its age limit at 10 Mbit/s.
+const MIN_ANNOUNCED_EXCESS_BYTES: usize = (16 << 10) - ORDINARY_RECEIPT_BYTES;
 /// The time in which every connection writes an announcement. Without it, the copy of the chunk for one
 /// peer precedes the announcement for another on this node's link.
 const ANNOUNCEMENT_TIME: Duration = Duration::from_millis(10);
@@ -29,7 +31,7 @@ pub(super) struct EncodedEntries {
     count: usize,
     has_large_transaction: bool,
     has_draw: bool,
-    max_receipt_bytes: usize,
+    receipt_lengths: Vec<usize>,
 }
 
 impl EncodedEntries {
@@ -42,11 +44,9 @@ impl EncodedEntries {
             }),
             has_draw: (entries.iter().flat_map(|entry| &entry.receipt.inputs))
                 .any(|input| matches!(input, Input::Random(_))),
-            max_receipt_bytes: (entries
-                .iter()
-                .map(|entry| get_encoded_length(&entry.receipt)))
-            .max()
-            .unwrap_or(0),
+            receipt_lengths: (entries.iter())
+                .map(|entry| get_encoded_length(&entry.receipt))
+                .collect(),
         }
     }
 }
@@ -56,8 +56,9 @@ struct OutgoingChunk {
     /// The entries of the stream through this chunk.
     entry_count: usize,
     has_large_entry: bool,
-    /// Whether the size of a receipt can depend on a draw, so that the chunk must not cost the view.
-    needs_announcement: bool,
+    /// The excess of its receipts if that can depend on a draw, so that it must not cost the view.
+    excess_bytes: usize,
+    receipt_lengths: Vec<usize>,
 }
 
 /// One block's outgoing stream. Nothing is sent before [`Self::release_chunks`].
@@ -70,6 +71,8 @@ pub(crate) struct StreamSender {
     feedback: StreamFeedback,
     entry_count: usize,
     has_draw: bool,
+    /// The sum of [`OutgoingChunk::excess_bytes`] since the last announcement.
+    unannounced_bytes: usize,
     withheld_chunks: Option<Vec<OutgoingChunk>>,
 }
 
@@ -91,6 +94,7 @@ impl StreamSender {
             feedback,
             entry_count: 0,
             has_draw: false,
+            unannounced_bytes: 0,
             withheld_chunks: Some(Vec::new()),
         }
     }
@@ -122,13 +126,21 @@ impl StreamSender {
     pub(super) async fn append_chunk(&mut self, entries: EncodedEntries) {
         self.entry_count += entries.count;
         self.has_draw |= entries.has_draw;
+        let lengths = entries.receipt_lengths.iter();
+        let max_receipt_bytes = lengths.clone().max().copied().unwrap_or(0);
+        let excess_bytes = match self.has_draw {
+            true => lengths
+                .map(|length| length.saturating_sub(ORDINARY_RECEIPT_BYTES))
+                .sum(),
+            false => 0,
+        };
         let chunk = OutgoingChunk {
             chunk: (self.signer).sign_encoded(entries.bytes, self.mesh.keys.signing_key()),
             entry_count: self.entry_count,
             has_large_entry: entries.has_large_transaction
-                || entries.max_receipt_bytes > MAX_UNFRAGMENTED_TRANSACTION_BYTES,
-            needs_announcement: self.has_draw
-                && entries.max_receipt_bytes >= MIN_ANNOUNCED_RECEIPT_BYTES,
+                || max_receipt_bytes.max(excess_bytes) > MAX_UNFRAGMENTED_TRANSACTION_BYTES,
+            excess_bytes,
+            receipt_lengths: entries.receipt_lengths,
         };
         match &mut self.withheld_chunks {
             Some(chunks) => chunks.push(chunk),
@@ -136,25 +148,28 @@ impl StreamSender {
         }
     }
 
-    async fn send_chunk(&self, outgoing: OutgoingChunk) {
+    async fn send_chunk(&mut self, outgoing: OutgoingChunk) {
         let OutgoingChunk {
             chunk,
             entry_count,
             has_large_entry,
-            needs_announcement,
+            excess_bytes,
+            receipt_lengths,
         } = outgoing;
         let (Round { epoch, view }, index) = (self.round, chunk.index);
         let (mesh, peers) = (&self.mesh, &self.peers);
-        if needs_announcement {
-            let byte_count = chunk.entries.len().try_into().unwrap_or(u32::MAX);
+        if self.unannounced_bytes + excess_bytes < MIN_ANNOUNCED_EXCESS_BYTES {
+            self.unannounced_bytes += excess_bytes;
+        } else {
+            let byte_count = std::mem::take(&mut self.unannounced_bytes) + chunk.entries.len();
+            let byte_count = byte_count.try_into().unwrap_or(u32::MAX);
             send_flow_message(
                 mesh,
                 peers,
                 self.round,
-                FlowMessage::LargeChunk { byte_count },
+                FlowMessage::LargeChunk { index, byte_count },
             );
             mesh.status.record_transfer(None, (epoch, view), byte_count);
-            emit_event(NodeEvent::ChunkAnnounced);
             self.feedback.timers.start(ANNOUNCEMENT_TIME).wait().await;
         }
         let message = (has_large_entry && self.feedback.can_send_fragments(mesh, peers))
@@ -168,6 +183,9 @@ impl StreamSender {
             byte_count = message.len(),
             "sent a chunk"
         );
+        for byte_count in receipt_lengths {
+            emit_event(NodeEvent::ReceiptStreamed { byte_count });
+        }
         if index == 0 {
             emit_event(NodeEvent::StreamStarted { epoch, view });
         }

@@ -63,37 +63,53 @@ fn count_slots_missed_for_large_calls(producer_count: usize, kbit_per_second: u6
     report.get_count("chain.missed_slots")
 }
 
-/// Returns how often leaders stream a draw again, for five calls that emit `byte_count` bytes after theirs.
-fn count_repeated_draws(producer_count: usize, kbit_per_second: u64, byte_count: usize) -> u64 {
+/// Returns how often leaders stream a draw again, for five batches of `call_count` calls that emit
+/// `byte_count` bytes after theirs.
+fn count_repeated_draws(
+    producer_count: usize,
+    kbit_per_second: u64,
+    call_count: u64,
+    byte_count: usize,
+) -> u64 {
     let duration_ms = 40_000;
     let mut scenario = Scenario::new(1, producer_count, duration_ms);
     let fault = Fault::SlowLink { kbit_per_second };
     scenario.add_fault(0, duration_ms, 0..producer_count, fault);
-    for index in 0..5 {
+    for index in 0..5 * call_count {
         let fault = Fault::LargeReceipt { byte_count };
-        scenario.add_fault(5_000 + index * 6_600, 1, [0], fault);
+        scenario.add_fault(5_000 + index / call_count * 6_600, 1, [0], fault);
     }
     let report = run_checked(&scenario);
-    assert_eq!(report.latencies_ms.len(), 5);
+    assert_eq!(report.latencies_ms.len() as u64, 5 * call_count);
     assert_reached(&report, "chain.large_receipts", 1);
-    report.get_count("node.announced_chunks") - report.get_count("chain.large_receipts")
+    report.get_count("node.streamed_large_receipts") - report.get_count("chain.large_receipts")
 }
 
 #[test]
 fn large_receipt_keeps_its_draw_on_a_thin_link() {
     let cases = [(4, 3_000), (4, 10_000), (7, 10_000), (21, 10_000)];
     let count_case =
-        |(count, kbit_per_second)| count_repeated_draws(count, kbit_per_second, 248_000);
+        |(count, kbit_per_second)| count_repeated_draws(count, kbit_per_second, 1, 248_000);
     let counts: Vec<_> = cases.into_par_iter().map(count_case).collect();
     assert_eq!(counts, [0; 4]);
 }
 
 #[test]
+fn batch_of_smaller_receipts_keeps_its_draws_on_a_thin_link() {
+    let cases = [(4, 20, 12_000), (4, 60, 4_000), (7, 20, 12_000)];
+    let count_case = |(count, call_count, byte_count)| {
+        count_repeated_draws(count, 10_000, call_count, byte_count)
+    };
+    let counts: Vec<_> = cases.into_par_iter().map(count_case).collect();
+    assert_eq!(counts, [0; 3]);
+}
+
+#[test]
 #[should_panic(expected = "known issue: a receipt outlasts the longest extension")]
 fn known_issue_large_receipt_keeps_its_draw_at_1_mbit() {
-    if count_repeated_draws(4, 1_000, 20_000) == 0 {
+    if count_repeated_draws(4, 1_000, 1, 20_000) == 0 {
         assert_eq!(
-            count_repeated_draws(4, 1_000, 248_000),
+            count_repeated_draws(4, 1_000, 1, 248_000),
             0,
             "known issue: a receipt outlasts the longest extension"
         );
