@@ -148,6 +148,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [large-receipt-cancels-loss](bug-large-receipt-cancels-loss.md): On a thin link, a large receipt costs its view, so the player draws again.
 - [large-transaction-costs-a-view](bug-large-transaction-costs-a-view.md): On thin links, each attempt to include a large transaction can delay everyone by a few seconds.
 - [large-unverified-responses](bug-large-unverified-responses.md): A faulty peer can make a node buffer two responses of 96 MiB.
+- [late-clock-beside-stopped-producers](bug-late-clock-beside-stopped-producers.md): With `f` producers down, one clock that is behind at a restart costs most slots.
 - [leader-only-caches](bug-leader-only-caches.md): Rows or code that only a leader has cached can cost it its view.
 - [long-keys-raise-charges](bug-long-keys-raise-charges.md): One player's long keys raise the charge for another's key.
 - [long-thin-links-keep-backlog](bug-long-thin-links-keep-backlog.md): On links that are both thin and long, the backlog after a halt costs further views.
@@ -335,7 +336,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [large-overflow-expires](bug-large-overflow-expires.md): Under a flood of small rejections, a large overflow got no receipt.
 - [large-receipt-waits-for-archive](bug-large-receipt-waits-for-archive.md): A large receipt of an archived block waited for other clients' archive reads.
 - [large-transactions-stall-thin-links](bug-large-transactions-stall-thin-links.md): On thin links, one player's large calls cost one view after another.
-- [late-clock-beside-stopped-producers](bug-late-clock-beside-stopped-producers.md): With `f` producers down, one clock that was behind at a restart cost most slots.
+- [late-clock-raises-view-timeout](bug-late-clock-raises-view-timeout.md): A late clock raised the view timeout to 12 s.
 - [late-old-node-never-exits](bug-late-old-node-never-exits.md): A node that missed a protocol switch retried forever instead of exiting with code 3.
 - [late-resume-marks-live-archive](bug-late-resume-marks-live-archive.md): A late `chain resume` marked the running chain's archive as abandoned for good.
 - [leader-declines-before-requesting-parent](bug-leader-declines-before-requesting-parent.md): A leader whose parent block was withheld declined its turn before it had asked for that block.
@@ -402,6 +403,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [pruned-live-copy-stops](bug-pruned-live-copy-stops.md): A copy of a running node that prunes refused to start.
 - [pruned-seed-is-no-objection](bug-pruned-seed-is-no-objection.md): An import from the archive took a pruned seed for no objection.
 - [quorum-margin-counts-non-voters](bug-quorum-margin-counts-non-voters.md): `quorum_margin` counted producers that could not vote.
+- [raised-timeout-awaits-lost-view](bug-raised-timeout-awaits-lost-view.md): Producers waited up to 12 s in a view that could no longer become final.
 - [read-only-node-prunes-unarchived](bug-read-only-node-prunes-unarchived.md): A node with a read-only archive pruned blocks that the archive lacked.
 - [recovery-reinstates-key](bug-recovery-reinstates-key.md): A pending recovery reinstated a key that the owner had added and revoked.
 - [recovery-reinstates-session-key](bug-recovery-reinstates-session-key.md): A pending recovery reinstated a removed session key.
@@ -508,6 +510,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [topic-feed-on-old-nodes](bug-topic-feed-on-old-nodes.md): On nodes of release 0.3.0, a topic feed skipped the events after a recovery.
 - [totals-from-old-node-behind-proxy](bug-totals-from-old-node-behind-proxy.md): Behind a proxy, `account history` still printed the totals of a 0.2.0 node.
 - [truncated-journal-counts-as-intact](bug-truncated-journal-counts-as-intact.md): A journal that was truncated, deleted or damaged in a page counted as intact.
+- [two-clocks-move-block-time](bug-two-clocks-move-block-time.md): After an undone step, a restart let `f + 1` wrong clocks move block time for good.
 - [typescript-absent-topics](bug-typescript-absent-topics.md): `getEvents` with a topic returned nothing for a 0.2.0 node's receipt.
 - [typescript-client-accepts-abandoned-blocks](bug-typescript-client-accepts-abandoned-blocks.md): The TypeScript client returned abandoned blocks and histories from a stale node.
 - [typescript-client-dead-after-recovery](bug-typescript-client-dead-after-recovery.md): After a recovery, an open TypeScript client failed every read until the chain regained its height.

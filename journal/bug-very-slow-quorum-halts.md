@@ -7,7 +7,9 @@ Status: open.
 **Symptom.** In the simulation, four producers whose syncs take 8 s finalize no block until the fault ends. Nothing is lost.
 
 **Cause.** The view timeout stops growing at 12 s, because it is also how long a faulty leader can hold its view.
+It does not grow at all [while the clocks are split](bug-late-clock-raises-view-timeout.md).
 
 **Attempts.** That fix raised the limit from 1.5 s. No higher one was tried. Higher configured timeouts raise it.
 
-**Test.** `known_issue_chain_continues_with_syncs_of_8_s` is expected to fail.
+**Test.** `known_issue_chain_continues_with_syncs_of_8_s` and
+`known_issue_chain_continues_with_slow_syncs_and_split_clocks` are expected to fail.

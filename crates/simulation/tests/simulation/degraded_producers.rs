@@ -291,3 +291,16 @@ fn known_issue_chain_continues_with_syncs_of_8_s() {
         "known issue: syncs of 8 s halt the chain"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: slow syncs halt a chain with split clocks")]
+fn known_issue_chain_continues_with_slow_syncs_and_split_clocks() {
+    let mut scenario = Scenario::new(1, 4, 90_000);
+    scenario.add_fault(3_000, 87_000, 0..2, Fault::ClockJump { offset_ms: -5_000 });
+    scenario.add_fault(10_000, 80_000, 0..4, Fault::SlowDisk { sync_ms: 1_000 });
+    let mut blocks = run_checked(&scenario).producers.into_iter();
+    assert!(
+        blocks.any(|(time_ms, _)| (30_000..90_000).contains(&time_ms)),
+        "known issue: slow syncs halt a chain with split clocks"
+    );
+}
