@@ -58,11 +58,13 @@ impl Turns {
         let (mut monitor, now) = (self.monitor.lock(), (self.read_clock)());
         let previous_time = monitor.get_expiry().map(|expiry| expiry.time);
         let previous_deadline = monitor.get_raised_deadline();
+        let previous_transfer_time = monitor.get_transfer_time();
         let result = action(&mut monitor, now);
         if monitor
             .get_expiry()
             .is_some_and(|expiry| previous_time.is_none_or(|time| expiry.time < time))
             || monitor.get_raised_deadline() < previous_deadline
+            || monitor.get_transfer_time() < previous_transfer_time
         {
             self.expiry_changes.notify_one();
         }

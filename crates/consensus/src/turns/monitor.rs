@@ -264,6 +264,11 @@ impl TurnMonitor {
         }
     }
 
+    /// Returns the end of the current view's transfer, which the arrival of its chunks moves back.
+    pub fn get_transfer_time(&self) -> Option<SystemTime> {
+        self.turn.as_ref()?.transfer_time
+    }
+
     /// Extends `view` for its transfer and suspends its beacons' age limit, if it is the current view.
     fn apply_transfer(&mut self, view: u64, now: SystemTime) {
         if let Some(turn) = self.turn.as_mut().filter(|turn| turn.view == view)
