@@ -11,7 +11,7 @@ reaches a peer of the resumed chain. If the recovery undid a change of epoch, th
 documented.
 
 **Attempts.** The cases in which peers give evidence [are fixed](bug-abandoned-node-without-conflict.md). The last of
-them was an undone change of epoch, whose evidence leaked, retired keys could sign too. A follower now verifies such a
+them was an undone change of epoch, whose evidence leaked, retired keys could sign too. A follower or a starting producer now verifies such a
 branch from genesis if a seed has it, and withholds its stale answers until its own chain grows. It does not stop.
 
 No fix exists for the rest. Take two runs in which a node is cut off at the same block. In one the producers continue

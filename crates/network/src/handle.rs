@@ -146,6 +146,11 @@ impl Network {
         self.shared.unasked_seeds.lock().is_empty()
     }
 
+    /// Returns why this starting node may have missed a recovery, if its peers have given a reason.
+    pub fn find_exclusion_reason(&self) -> Option<&'static str> {
+        self.shared.find_exclusion_reason()
+    }
+
     /// Passes each new final block that a follower relays to `observer`, before the node replays it.
     /// `observer` must not wait, or call the network layer.
     pub fn observe_blocks(&self, observer: impl Fn(&Block) + Send + 'static) {

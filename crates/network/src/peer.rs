@@ -34,6 +34,7 @@ const LARGE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) struct Peer<E: Runtime> {
     pub address: String,
     pub name: String,
+    is_producer: bool,
     pub status: Box<PeerStatus>,
     pub position: Position,
     /// The time that the peer took to answer `Hello`.
@@ -72,9 +73,10 @@ impl<E: Runtime> Peer<E> {
             peer.verify_status(context, shared).await?;
             Ok(peer)
         };
-        let result = connection.await;
+        let result: Result<Self, PeerError> = connection.await;
+        shared.record_start_evidence(address, result.as_ref().map(|peer| peer.is_producer));
         shared.unasked_seeds.lock().remove(address);
-        let peer: Self = result.inspect_err(|error| shared.record_failure(address, error))?;
+        let peer = result.inspect_err(|error| shared.record_failure(address, error))?;
         shared.status.send_if_modified(|status| {
             status.parent_name.is_none()
                 && !peer.status.path.is_empty()
@@ -145,6 +147,7 @@ impl<E: Runtime> Peer<E> {
         Ok(Self {
             address: address.to_owned(),
             name: hello.node_name,
+            is_producer: hello.is_producer,
             status,
             position,
             round_trip,

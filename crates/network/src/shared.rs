@@ -24,6 +24,17 @@ pub(crate) const TICK: Duration = Duration::from_millis(500);
 const FAILURE_SUSPENSION_TICKS: u64 = 10;
 pub(crate) const VIOLATION_SUSPENSION_TICKS: u64 = 240;
 
+/// What the handshakes of a node that has not been ready yet show about a missed recovery.
+#[derive(Default)]
+struct StartEvidence {
+    /// The seeds and producers that accept a network key of this node and do not contradict its chain.
+    compatible_addresses: BTreeSet<String>,
+    /// Whether a seed has ended the authentication.
+    has_key_refusal: bool,
+    /// Whether a branch of an ended epoch has superseded this producer.
+    has_retired_branch: bool,
+}
+
 pub(crate) struct Shared {
     pub config: NetworkConfig,
     pub node_id: NodeId,
@@ -44,6 +55,7 @@ pub(crate) struct Shared {
     /// Signals that the node has transactions to forward.
     pub forwarding_signal: Notify,
     pub large_response_lock: tokio::sync::Mutex<()>,
+    start_evidence: Mutex<StartEvidence>,
     advertised_address: String,
     rng: Mutex<ChaCha8Rng>,
 }
@@ -92,6 +104,7 @@ impl Shared {
             delivery_signal: Notify::new(),
             forwarding_signal: Notify::new(),
             large_response_lock: tokio::sync::Mutex::new(()),
+            start_evidence: Mutex::default(),
             advertised_address,
             rng: Mutex::new(rng),
         })
@@ -152,17 +165,53 @@ impl Shared {
     /// of a resumed chain has.
     pub(crate) fn report_conflict(&self, conflict: BranchConflict, is_later: bool) {
         let local = self.local.borrow().clone();
-        // Retired keys must not affect a producer. The ledger only logs their conflict.
-        if conflict.received.header.epoch < local.header.epoch
-            && (local.is_producer || self.is_superseded())
-        {
-            return;
+        let mut evidence = self.start_evidence.lock();
+        // The ledger only logs the conflict of retired keys. They must not affect a producer that has
+        // been ready, or whose branch another peer shares.
+        if conflict.received.header.epoch < local.header.epoch {
+            let is_confirmed = local.is_ready || !evidence.compatible_addresses.is_empty();
+            if (local.is_producer && is_confirmed) || self.is_superseded() {
+                return;
+            }
+            evidence.has_retired_branch |= local.is_producer;
         }
         if is_later {
             let height = Some(self.verifier.get_certified_height());
             (self.status).send_modify(|status| status.superseded_height = height);
         }
         self.conflict.send_replace(Some(conflict));
+    }
+
+    /// Records the outcome of a connection to `address`. `Ok` holds whether the peer is a producer.
+    pub(crate) fn record_start_evidence(&self, address: &str, outcome: Result<bool, &PeerError>) {
+        if self.local.borrow().is_ready {
+            return;
+        }
+        let is_seed = (self.config.seed_addresses.iter()).any(|seed| seed == address);
+        let mut evidence = self.start_evidence.lock();
+        match outcome {
+            Ok(is_producer) if is_producer || is_seed => {
+                evidence.compatible_addresses.insert(address.to_owned());
+                if std::mem::take(&mut evidence.has_retired_branch) {
+                    (self.status).send_modify(|status| status.superseded_height = None);
+                }
+            }
+            Err(PeerError::Unauthenticated) if is_seed => evidence.has_key_refusal = true,
+            Err(PeerError::OtherBranch) => drop(evidence.compatible_addresses.remove(address)),
+            _ => {}
+        }
+    }
+
+    /// Returns why the node may have missed a recovery, if its peers have given a reason.
+    pub(crate) fn find_exclusion_reason(&self) -> Option<&'static str> {
+        let has_later_branch = self.status.borrow().superseded_height.is_some();
+        if has_later_branch && !self.serves_history() {
+            return Some("a peer has another branch with later slots");
+        }
+        let evidence = self.start_evidence.lock();
+        (evidence.has_key_refusal && evidence.compatible_addresses.is_empty()).then_some(
+            "a seed refuses this node's network keys, and no seed or producer accepts one",
+        )
     }
 
     /// Returns whether the highest header may be abandoned, so that no other node must get it.

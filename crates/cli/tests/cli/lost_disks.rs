@@ -2,6 +2,7 @@
 
 use std::process::Command;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use commonware_runtime::{Runner, tokio as runtime};
 use meterchain_consensus::{SteadyContext, read_journal_certificates};
@@ -12,7 +13,7 @@ use meterchain_types::get_block_time_us;
 use serde_json::Value;
 
 use crate::archive_restore::start_node;
-use crate::support::{TestDevnet, Workspace, get_json, is_ready, wait_until};
+use crate::support::{TestDevnet, WAIT_TIMEOUT, Workspace, get_json, is_ready, wait_until};
 
 pub fn copy_files(devnet: &TestDevnet, source: &str, destination: &str) {
     let mut command = Command::new("cp");
@@ -305,9 +306,9 @@ fn abandon_follower(devnet: &TestDevnet) {
     devnet.run_json("chain resume --config net/nodes/p0/config.toml --height 0");
 }
 
-fn wait_until_blocks_are_withheld(devnet: &TestDevnet) {
-    wait_until("f0 serves no blocks", || {
-        get_json(&devnet.get_url("f0"), "/v1/blocks")
+fn wait_until_blocks_are_withheld(devnet: &TestDevnet, node_name: &str) {
+    wait_until(&format!("{node_name} serves no blocks"), || {
+        get_json(&devnet.get_url(node_name), "/v1/blocks")
             .is_err_and(|error| error.code() == Some("not_ready"))
     });
 }
@@ -325,7 +326,7 @@ fn node_whose_peers_have_pruned_its_next_block_serves_no_blocks_until_it_gets_th
     devnet.run_json("snapshot import --config net/nodes/p0/config.toml state.snapshot");
     devnet.edit_config("f0", |config| config.storage.archive = true);
     devnet.run_verb("start p0 f0");
-    wait_until_blocks_are_withheld(&devnet);
+    wait_until_blocks_are_withheld(&devnet, "f0");
 
     devnet.wipe_node("p0");
     copy_files(&devnet, "backup", "net/nodes/p0/data");
@@ -350,7 +351,7 @@ fn pruned_node_recognizes_a_branch_that_ends_below_its_first_block() {
     devnet.run_verb("kill p0");
     devnet.edit_config("p0", |config| config.producer = None);
     devnet.run_verb("start p0 f0");
-    wait_until_blocks_are_withheld(&devnet);
+    wait_until_blocks_are_withheld(&devnet, "f0");
 }
 
 #[test]
@@ -364,13 +365,110 @@ fn follower_of_an_undone_epoch_withholds_its_blocks_and_stops_no_restarted_produ
     devnet.run_verb("start p0");
     devnet.wait_for_height("p0", 1);
     devnet.run_verb("start f0");
-    wait_until_blocks_are_withheld(&devnet);
+    wait_until_blocks_are_withheld(&devnet, "f0");
 
     devnet.run_verb("kill p0");
     let address = devnet.load_config("f0").relay.listen_address.to_string();
     devnet.edit_config("p0", |config| config.relay.seeds = vec![address]);
     let height = start_node(&devnet, "p0");
     devnet.wait_for_height("p0", height + 4);
+}
+
+const MESH_REFUSAL_LOG: &str = "not connecting to the other producers";
+
+/// Returns once a node that was killed at `kill_time` has only blocks that are over 10 s old.
+fn wait_until_blocks_are_old(kill_time: Instant) {
+    std::thread::sleep(Duration::from_secs(12).saturating_sub(kill_time.elapsed()));
+}
+
+#[test]
+fn producer_of_an_undone_epoch_withholds_its_blocks_and_stops_no_other_producer() {
+    let devnet = TestDevnet::start("--producers 4 --accounts 10");
+    devnet.run_json("epoch schedule --set deployment_delay_slots=3 --devnet net --force");
+    wait_until("p3 has a block of epoch 1", || {
+        devnet.get_json("p3", &format!("/v1/blocks/{}", devnet.get_height("p3")))["epoch"] == 1
+    });
+    devnet.run_verb("kill p0 p1 p2 p3");
+    let kill_time = Instant::now();
+    for name in ["p0", "p1", "p2"] {
+        devnet.wipe_node(name);
+        // No node gets p3's relay address: a probe during its first handshake would find its header.
+        let address = devnet.load_config("p3").relay.listen_address.to_string();
+        devnet.edit_config(name, |config| {
+            config.relay.seeds.retain(|seed| *seed != address)
+        });
+        devnet.run_json(&format!(
+            "chain resume --config net/nodes/{name}/config.toml --height 0"
+        ));
+    }
+    devnet.run_verb("start p0 p1 p2");
+    for name in ["p0", "p1", "p2"] {
+        wait_until("the producer is ready", || is_ready(&devnet.get_url(name)));
+    }
+    let address = devnet.load_config("p0").relay.listen_address.to_string();
+    devnet.edit_config("p3", |config| {
+        config.relay.advertised_address = Some(address)
+    });
+    wait_until_blocks_are_old(kill_time);
+    devnet.run_verb("start p3");
+    wait_until_blocks_are_withheld(&devnet, "p3");
+    wait_for_log(&devnet, "p3", MESH_REFUSAL_LOG);
+    devnet.wait_for_height("p0", devnet.get_height("p0") + 8);
+}
+
+#[test]
+fn producer_starts_outside_the_mesh_until_a_seed_or_a_producer_accepts_its_network_key() {
+    let devnet = TestDevnet::start("--producers 4 --accounts 10");
+    for name in ["p0", "p3"] {
+        devnet.wait_for_height(name, 2);
+    }
+    devnet.run_verb("kill p0 p3");
+    let kill_time = Instant::now();
+    devnet.run_json("key generate other.key");
+    devnet.edit_config("p3", |config| {
+        config.relay.network_key_file = devnet.get_path("other.key")
+    });
+    let address = devnet.load_config("p3").relay.listen_address.to_string();
+    devnet.edit_config("p0", |config| config.relay.seeds = vec![address]);
+    wait_until_blocks_are_old(kill_time);
+    let excluded_height = start_node(&devnet, "p3");
+    wait_for_log(&devnet, "p3", MESH_REFUSAL_LOG);
+
+    // The only seed of p0 refuses its key, and the quorum needs p0.
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p1", devnet.get_height("p1") + 8);
+    assert_eq!(devnet.get_height("p3"), excluded_height);
+
+    devnet.run_verb("kill p2");
+    devnet.write_file("other.key", devnet.read_file("net/network.key"));
+    devnet.wait_for_height("p1", devnet.get_height("p1") + 8);
+}
+
+/// A producer that runs through a recovery uses these connections to pass on abandoned certificates.
+#[test]
+#[should_panic(expected = "known issue: the mesh admits a producer without the network key")]
+fn known_issue_replaced_network_key_excludes_a_running_producer() {
+    let devnet = TestDevnet::start("--producers 2 --accounts 10");
+    devnet.run_verb("kill p0");
+    copy_files(&devnet, "net/network.key", "p0.key");
+    devnet.edit_config("p0", |config| {
+        config.relay.network_key_file = devnet.get_path("p0.key")
+    });
+    let height = start_node(&devnet, "p0");
+    devnet.wait_for_height("p0", height + 4);
+    devnet.run_json("key generate new.key");
+    devnet.write_file("p0.key", devnet.read_file("new.key"));
+    wait_for_log(&devnet, "p0", "reloaded the network keys");
+    // Each block needs the votes of both producers.
+    let max_height = devnet.get_height("p0") + 8;
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while Instant::now() < deadline {
+        assert!(
+            devnet.get_height("p0") <= max_height,
+            "known issue: the mesh admits a producer without the network key"
+        );
+        std::thread::sleep(Duration::from_millis(100));
+    }
 }
 
 #[test]

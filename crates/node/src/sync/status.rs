@@ -46,6 +46,10 @@ impl StatusPublisher {
         let (mut isolation, mut is_isolated) = (IsolationTracker::default(), false);
         let mut is_branch_unknown = false;
         let start_height = self.history.get_final_height()?.unwrap_or_default();
+        // The first handshake can end before the subscription, and no other change need follow it.
+        if self.network_status.borrow().superseded_height.is_some() {
+            self.network_status.mark_changed();
+        }
         loop {
             tokio::select! {
                 biased;
