@@ -150,8 +150,10 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [large-unverified-responses](bug-large-unverified-responses.md): A faulty peer can make a node buffer two responses of 96 MiB.
 - [late-clock-beside-stopped-producers](bug-late-clock-beside-stopped-producers.md): With `f` producers down, one clock that is behind at a restart costs most slots.
 - [leader-only-caches](bug-leader-only-caches.md): Rows or code that only a leader has cached can cost it its view.
+- [long-call-cancels-earlier-loss](bug-long-call-cancels-earlier-loss.md): Under a CPU limit, a long call without a draw cancels the loss before it.
 - [long-keys-raise-charges](bug-long-keys-raise-charges.md): One player's long keys raise the charge for another's key.
 - [long-thin-links-keep-backlog](bug-long-thin-links-keep-backlog.md): On links that are both thin and long, the backlog after a halt costs further views.
+- [mesh-ignores-network-key](bug-mesh-ignores-network-key.md): A producer that runs through a recovery can halt the resumed chain, even with a new network key.
 - [mistyped-player-key](bug-mistyped-player-key.md): About one in 16 mistyped players' keys is accepted.
 - [producer-ends-drawn-run](bug-producer-ends-drawn-run.md): A dishonest producer can end any run as `time_exceeded` after its draw.
 - [queued-removal-lost](bug-queued-removal-lost.md): A collected call is reported again if the browser crashes before the removal is recorded.
@@ -162,6 +164,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [refusal-waits-for-expiry](bug-refusal-waits-for-expiry.md): A refusal that the client cannot find before sending takes until the expiry.
 - [released-vote-conflicts](bug-released-vote-conflicts.md): An emptied producer can sign a nullify vote that conflicts with its lost finalize vote.
 - [reports-without-votes-enlarge-blocks](bug-reports-without-votes-enlarge-blocks.md): Faulty producers that report fast replay and withhold some votes make those blocks too large for a slow quorum.
+- [request-prolongs-failover](bug-request-prolongs-failover.md): One player's draws delay the skip of a failed leader.
 - [signed-limit-undoes-later-one](bug-signed-limit-undoes-later-one.md): A pending allowance or quota from `tx sign` can undo a later one.
 - [slow-draw-delays-long-calls](bug-slow-draw-delays-long-calls.md): Between distant producers, a slow draw delays the long calls of other little-used actions.
 - [stall-accumulates-candidates](bug-stall-accumulates-candidates.md): The block log grows for as long as views advance without a final block.
@@ -186,6 +189,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [account-list-unclosed-quote](bug-account-list-unclosed-quote.md): A stray double quote dropped the rest of an account list.
 - [account-show-omits-recovery](bug-account-show-omits-recovery.md): `account show` omitted a role's right to recover accounts.
 - [announced-messages-exceed-memory-limit](bug-announced-messages-exceed-memory-limit.md): Sockets that announced large messages at once exceeded `api.max_buffered_bytes` many times over.
+- [announcement-prolongs-failover](bug-announcement-prolongs-failover.md): One player's large receipts made a failed leader stop the chain for 4 s.
 - [api-accepts-empty-ranges](bug-api-accepts-empty-ranges.md): The API gave empty totals for a range that was inverted or started in the future.
 - [api-caches-keep-abandoned-blocks](bug-api-caches-keep-abandoned-blocks.md): After installing a snapshot of another branch, a ready node served abandoned blocks.
 - [archive-damage-unnoticed](bug-archive-damage-unnoticed.md): A writer did not notice damage to an archived pack that it kept.
@@ -354,6 +358,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [map-argument-breaks-owed-call](bug-map-argument-breaks-owed-call.md): `contract deploy` accepted a map argument that an owed call cannot fill.
 - [market-feed-reads-one-page](bug-market-feed-reads-one-page.md): The marketplace's feed omitted events after a short page.
 - [missed-follower-halts-producers](bug-missed-follower-halts-producers.md): While a follower that missed a recovery ran, one producer's restart stopped every producer.
+- [missed-producer-halts-resumed-chain](bug-missed-producer-halts-resumed-chain.md): A producer that missed a recovery halted the resumed chain when it started.
 - [missed-slot-reconnects-clients](bug-missed-slot-reconnects-clients.md): One missed slot made the TypeScript clients that waited for a block reconnect.
 - [missed-slot-reconnects-producers-clients](bug-missed-slot-reconnects-producers-clients.md): One missed slot still made a producer's clients reconnect.
 - [missing-chain-id-is-rewritten](bug-missing-chain-id-is-rewritten.md): A data directory without its chain id was adopted by any genesis.
@@ -487,6 +492,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [slowest-snapshot-source](bug-slowest-snapshot-source.md): A snapshot download ran at the pace of its slowest source.
 - [small-blocks-after-lost-views](bug-small-blocks-after-lost-views.md): After six consecutive leaders were cut off, blocks stayed smaller than the load.
 - [small-disk-takes-no-snapshot](bug-small-disk-takes-no-snapshot.md): A node that pruned for lack of disk space took no snapshot.
+- [small-receipts-cancel-loss](bug-small-receipts-cancel-loss.md): A batch of smaller receipts cancelled a loss on a thin link.
 - [snapshot-adopts-abandoned-packs](bug-snapshot-adopts-abandoned-packs.md): A snapshot directly after a node's last pack kept the packs of another branch.
 - [snapshot-failures-raise-no-alert](bug-snapshot-failures-raise-no-alert.md): No alert fired when every snapshot failed to reach the archive.
 - [snapshot-import-not-repeatable](bug-snapshot-import-not-repeatable.md): `snapshot import` could not be run again after a late interruption.

@@ -91,3 +91,17 @@ It ran only the first test below, and read the others.
 After this review, the three nginx tests got the reviewer's repairs: the limit of 5 s, one skip in four requests with a `fail_timeout` of 600 s, and an answer from each follower.
 
 A tester read the tests that `041e070` changed. `recovery_reaches_only_plain_players` is as strict under version 3, and asserts a **weaker** rule under version 4: a role can take over a sponsor within its limit. No unit test of the audit covers that rule's model.
+That rule [was undone](bug-role-recovers-sponsor.md), and the test is as strict as before under both versions.
+
+## The fixes of timeouts, backups and large receipts
+
+Testers who wrote none of these fixes read the tests that changed from `76e2a50` to `1be4b49`.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `message_loss_of_28_s_makes_a_producer_decline_turns` | **Seed changed:** some of 40 seeds must reach the limit, instead of seed 1, which no longer does | Mildly **weaker** with 8 required seeds. It now requires 12, as the tester proposed; 15 reached it before the change, and 18 after |
+| The two known issues of the commands' `slow_draws` | Deleted, for a simulation and a test of the meter | **Weaker, not undone:** they ran real processes. They counted any lost view, and an exact version missed the bug in 1 of 10 runs |
+| `count_repeated_draws`, `has_reported_delay` | Counted only announced receipts, and kept only the last report | Weaker, and restored |
+| "A history continues from a newer node's cursor" | Its mock accepted a request without a cursor | Weaker, and restored |
+| `callWithFault` | Ignored the record of a backup's removal | Weaker. It now requires that a reload clears that record |
+| Two checks of an empty `localStorage` | They poll, because that record outlasts a call by one write | Slightly weaker, and justified |
