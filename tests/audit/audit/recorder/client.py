@@ -45,16 +45,20 @@ class Nodes:
     ) -> HTTPConnection:
         return HTTPConnection(urlsplit(self.urls[node]).netloc, timeout=timeout)
 
-    def fetch_bytes(self, node: str, path: str, timeout: float = DOWNLOAD_TIMEOUT_SECONDS) -> bytes:
+    def fetch_bytes(
+        self, node: str, path: str, timeout: float = DOWNLOAD_TIMEOUT_SECONDS, content: Json = None
+    ) -> bytes:
+        """Posts `content` unless it is None."""
+        method, data = ("GET", None) if content is None else ("POST", json.dumps(content))
         try:
             with closing(self.create_connection(node, timeout)) as connection:
-                connection.request("GET", path)
+                connection.request(method, path, data)
                 response = connection.getresponse()
                 body = response.read()
         except (OSError, HTTPException) as error:
-            raise AuditError(f"GET {path} on {node} failed: {error!r}") from error
+            raise AuditError(f"{method} {path} on {node} failed: {error!r}") from error
         if response.status != 200:
-            raise AuditError(f"GET {path} on {node} returned {response.status}: {body!r}")
+            raise AuditError(f"{method} {path} on {node} returned {response.status}: {body!r}")
         return body
 
     def fetch_json(self, node: str, path: str) -> Json:

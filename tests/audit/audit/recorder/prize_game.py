@@ -6,7 +6,8 @@ from pathlib import Path
 from wasmtime import wat2wasm
 
 from audit.recorder.accounts import BOUNDARY_VALUES_US, import_accounts
-from audit.recorder.binary import run_meterchain
+from audit.recorder.binary import AuditError, run_meterchain
+from audit.recorder.client import Nodes
 
 CONTRACT_DIRECTORY = Path(__file__).with_name("contracts")
 ALLOWANCE_US = 10**9
@@ -14,7 +15,7 @@ QUOTA_BYTES = 10**8
 
 
 def deploy_contract(devnet_directory: Path, file_name: str, account: str) -> None:
-    """Sends `deploy` itself, since `contract deploy` refuses the game under protocol version 1."""
+    """Posts `deploy` itself, since the commands refuse the game under protocol version 1."""
     option = f"--devnet={devnet_directory}"
     run_meterchain("account", "allow-deploy", account, option)
     run_meterchain("account", "set-quota", account, QUOTA_BYTES, option)
@@ -27,7 +28,11 @@ def deploy_contract(devnet_directory: Path, file_name: str, account: str) -> Non
         "max_cpu_us": 50_000,
     }
     signed = run_meterchain("tx", "sign", option, stdin_text=json.dumps(fields))
-    run_meterchain("tx", "send", option, stdin_text=signed)
+    nodes, content = Nodes(devnet_directory), {"transactions": [json.loads(signed)["transaction"]]}
+    node = next(name for name in nodes.names if nodes.fetch_status(name))
+    response = json.loads(nodes.fetch_bytes(node, "/v1/transactions?wait=final", content=content))
+    if (response["results"][0].get("receipt") or {}).get("outcome") != "executed":
+        raise AuditError(f"the deployment of {account} did not execute: {response}")
 
 
 class PrizeGame:
