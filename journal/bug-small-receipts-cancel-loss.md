@@ -10,6 +10,7 @@ all of them.
 Three runs then won 68 of 140 flips. They still lost 54 views. In the run with logs, none of the 12 views with a loss and its
 receipts was among them: the lost ones held the rest of a batch, which had spilled into a later block.
 
-**Cost.** Each further announcement delays the stream by 10 ms. Receipts of up to 256 bytes never count.
+**Cost.** Each further announcement delays the stream by 10 ms. The limit of 256 bytes
+[was raised to 2 KiB](bug-ordinary-events-prolong-failover.md), and smaller receipts never count.
 
 **Test.** `batch_of_smaller_receipts_keeps_its_draws_on_a_thin_link` counts how often each receipt is streamed.

@@ -17,8 +17,9 @@ use super::feedback::send_flow_message;
 use crate::peers::Mesh;
 use crate::wire::{BlockMessage, Chunk, ChunkSigner, FlowMessage, Round, encode_message};
 
-/// The bytes of a receipt beyond this size are its excess. Without any, it is about as large as its transaction.
-const ORDINARY_RECEIPT_BYTES: usize = 256;
+/// The bytes of a receipt beyond this size are its excess. A game's usual events must have none,
+/// because a leader that fails around an announcement is skipped seconds later.
+const ORDINARY_RECEIPT_BYTES: usize = 2 << 10;
 /// The copies of a smaller excess do not delay a beacon beyond its age limit at 10 Mbit/s.
 const MIN_ANNOUNCED_EXCESS_BYTES: usize = (16 << 10) - ORDINARY_RECEIPT_BYTES;
 /// The time in which every connection writes an announcement. Without it, the copy of the chunk for one
@@ -127,11 +128,9 @@ impl StreamSender {
         self.entry_count += entries.count;
         self.has_draw |= entries.has_draw;
         let lengths = entries.receipt_lengths.iter();
-        let max_receipt_bytes = lengths.clone().max().copied().unwrap_or(0);
+        let max_receipt_bytes = lengths.max().copied().unwrap_or(0);
         let excess_bytes = match self.has_draw {
-            true => lengths
-                .map(|length| length.saturating_sub(ORDINARY_RECEIPT_BYTES))
-                .sum(),
+            true => sum_excess_bytes(&entries.receipt_lengths),
             false => 0,
         };
         let chunk = OutgoingChunk {
@@ -191,5 +190,25 @@ impl StreamSender {
         }
         (self.feedback).retain_chunk(self.round, message.clone(), entry_count);
         self.network.publish_stream(message);
+    }
+}
+
+fn sum_excess_bytes(receipt_lengths: &[usize]) -> usize {
+    (receipt_lengths.iter())
+        .map(|length| length.saturating_sub(ORDINARY_RECEIPT_BYTES))
+        .sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An announcement suspends the check of the beacons, so a game's usual load must cause none.
+    #[test]
+    fn only_large_receipts_cause_an_announcement() {
+        assert_eq!(sum_excess_bytes(&[800; 2_000]), 0);
+        for lengths in [&[16 << 10][..], &[4_000; 8]] {
+            assert!(sum_excess_bytes(lengths) >= MIN_ANNOUNCED_EXCESS_BYTES);
+        }
     }
 }
