@@ -27,7 +27,8 @@ let browser: Browser;
 
 beforeAll(async () => {
   devnet = await Devnet.start();
-  await devnet.runCommand("account set-role player1 --create-accounts 5000000 --actions-per-day 50");
+  // The tests share one address, which may create half of these accounts.
+  await devnet.runCommand("account set-role player1 --create-accounts 5000000 --actions-per-day 100");
   return () => devnet.stop();
 });
 
@@ -301,6 +302,25 @@ test.each(["Save the key", "Remove the key"])(
     await expectText(getField(page, "Player")).toBe(laterName);
   },
 );
+
+test("removing a key whose backup has failed does not bring back the key that it replaced", async () => {
+  const [{ page, name }, other] = [await startGuest(), await startGuest()];
+  page.on("dialog", (dialog) => void dialog.accept());
+  for (const guestPage of [page, other.page]) {
+    await clickButton(guestPage, "End session");
+    await getButton(guestPage, "Remove the key").waitFor();
+  }
+  // `localStorage` has the later key, and the backup still has the earlier one.
+  const entries = await other.page.evaluate(() => Object.fromEntries(Object.entries<unknown>(localStorage)));
+  const tab = await openTab(page.context(), new URL("explorer", page.url()).href);
+  await tab.evaluate((values) => void Object.assign(localStorage, values), entries);
+  await getButton(page, `Continue as ${other.name}`).waitFor();
+  await clickButton(page, "Remove the key");
+  await expect.poll(() => page.evaluate(() => Object.keys(localStorage).join())).not.toContain("key");
+  await reloadWithStorage(page, {});
+  await clickButton(page, "Create an account and play");
+  expect([name, other.name]).not.toContain(await getField(page, "Player").innerText());
+});
 
 test("the backup does not replace a key that a page of release 0.3.0 has stored", async () => {
   const [{ page }, other] = [await startGuest(), await startGuest()];

@@ -88,10 +88,9 @@ async function commitGuestFields(
   const isCommitted = await keyBackups.updateRecords((records, store) => {
     const backup = records.find((record) => record.id === id);
     const removedKeys = new Set(backup?.removedPublicKeys);
-    const isOtherKey =
-      backup?.key &&
-      backup.key !== previousKey &&
-      SecretKey.fromHex(backup.key).publicKey !== previousPublicKey;
+    const replacedKey = previousKey ? SecretKey.fromHex(previousKey).publicKey : previousPublicKey;
+    // A backup that has never seen the key in `localStorage` is the older one: that key's write has failed.
+    const isOtherKey = backup?.key && (!replacedKey || removedKeys.has(replacedKey));
     const keptBackup = keepsOtherKey && isOtherKey ? backup : undefined;
     if (keptBackup) void restoreGuest(chain);
     if (keptBackup && fields.key) return;
