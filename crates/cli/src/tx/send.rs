@@ -98,6 +98,8 @@ async fn send_batches(
     counts: &mut ResultCounts,
 ) -> anyhow::Result<()> {
     let (client, mut reader) = (&network.client, LineReader::from_stdin());
+    // Later lines would expire during a wait, so only an upgrade that needs another check delays them.
+    let mut deferred_deployments = Vec::<(u64, Call)>::new();
     while let Some(lines) = reader.read_batch::<SignedLine>(MAX_BATCH_SIZE) {
         let first_line_number = lines[0].0;
         let (mut transactions, mut deployments) = (Vec::new(), Vec::new());
@@ -109,7 +111,13 @@ async fn send_batches(
                 .with_context(describe_line)?;
             let deployment = check_deployment(network, &transaction, is_forced).await;
             let deployment = deployment.with_context(describe_line)?;
-            deployments.extend(deployment.map(|call| (transactions.len(), line_number, call)));
+            if let Some(call) = deployment {
+                let is_deferred = is_forced
+                    || (client.find_contract(call.sender).await)
+                        .with_context(describe_line)?
+                        .is_none();
+                deployments.push((transactions.len(), line_number, call, is_deferred));
+            }
             transactions.push(transaction);
         }
         // In a pipe from `tx sign`, nothing else shows the ids if the process is killed.
@@ -136,17 +144,37 @@ async fn send_batches(
                 .is_some_and(|receipt| receipt["outcome"] == "executed")
         });
         writer.write_batch(results)?;
-        for (index, line_number, call) in &deployments {
-            let describe_line =
-                || format!("only the lines that have a result were sent: line {line_number}");
-            // A deployment that another one of the batch has replaced never becomes active.
-            let can_be_replaced = (deployments.iter())
-                .any(|(other_index, _, other)| other_index != index && other.sender == call.sender);
-            if !can_be_replaced
-                || (is_recent_deployment(client, call).await).with_context(describe_line)?
-            {
-                (finish_deployment(network, call, is_forced).await).with_context(describe_line)?;
+        deferred_deployments.retain(|(_, earlier)| {
+            (deployments.iter()).all(|(_, _, call, _)| call.sender != earlier.sender)
+        });
+        let mut upgrades = Vec::new();
+        for (_, line_number, call, is_deferred) in deployments {
+            match is_deferred {
+                true => deferred_deployments.push((line_number, call)),
+                false => upgrades.push((line_number, call)),
             }
+        }
+        wait_for_deployments(network, &upgrades, is_forced).await?;
+    }
+    wait_for_deployments(network, &deferred_deployments, is_forced).await
+}
+
+async fn wait_for_deployments(
+    network: &Network,
+    deployments: &[(u64, Call)],
+    is_forced: bool,
+) -> anyhow::Result<()> {
+    for (line_number, call) in deployments {
+        let describe_line =
+            || format!("only the lines that have a result were sent: line {line_number}");
+        // A deployment that another one of its batch has replaced never becomes active.
+        let can_be_replaced = (deployments.iter()).any(|(other_number, other)| {
+            other_number != line_number && other.sender == call.sender
+        });
+        if !can_be_replaced
+            || (is_recent_deployment(&network.client, call).await).with_context(describe_line)?
+        {
+            (finish_deployment(network, call, is_forced).await).with_context(describe_line)?;
         }
     }
     Ok(())

@@ -519,6 +519,37 @@ fn first_or_forced_deployment_is_active_when_it_has_been_sent() {
 }
 
 #[test]
+fn first_deployment_delays_no_later_batch() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.run_json("epoch schedule --set deployment_delay_slots=7200 --devnet net");
+    devnet.run_json("account allow-deploy player0 --devnet net");
+    devnet.run_json("account set-quota player0 1000000 --devnet net");
+    let code = hex::encode(include_bytes!("../../../../contracts/counter/counter.wasm"));
+    let deployment = serde_json::json!({
+        "sender": "player0", "contract": "system", "action": "deploy", "args": { "code": code }, "max_cpu_us": 100_000,
+    });
+    let roll = crate::support::create_request("player0", "roll", serde_json::json!({}));
+    let lines = devnet.sign_requests(&[deployment, roll.clone(), roll]);
+    let repeated_lines = format!("{}\n", lines[1]).repeat(1_000);
+    let input = format!("{}\n{repeated_lines}{}\n", lines[0], lines[2]);
+    devnet.write_file("signed.jsonl", input);
+    let mut command = devnet.create_command("tx send --devnet net");
+    let input = std::fs::File::open(devnet.get_path("signed.jsonl")).unwrap();
+    let discard = std::process::Stdio::null;
+    let mut process = (command.stdin(input).stdout(discard()).stderr(discard()))
+        .spawn()
+        .unwrap();
+    let path = format!("/v1/transactions/{}", lines[2]["id"].as_str().unwrap());
+    crate::support::wait_until("the last line is final", || {
+        crate::support::get_json(&devnet.get_url("p0"), &path)
+            .is_ok_and(|result| result["status"] == "final")
+    });
+    assert!(process.try_wait().unwrap().is_none());
+    process.kill().unwrap();
+    process.wait().unwrap();
+}
+
+#[test]
 fn list_argument_becomes_a_map_only_if_no_owed_call_repeats_a_key() {
     let devnet = start_contract_devnet("");
     let game = r#"#[action] pub fn play(key: u8) {
