@@ -290,6 +290,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [final-transaction-counted-twice](bug-final-transaction-counted-twice.md): A final transaction counted as a charge and as a pending bill, so the player's next move was refused.
 - [final-without-receipt-ends-command](bug-final-without-receipt-ends-command.md): A command gave up on a receipt that one node could not return.
 - [fingerprint-omitted-after-error](bug-fingerprint-omitted-after-error.md): After one failed request, `tx sign` and `contract call` omitted the ABI fingerprint.
+- [first-deployment-expires-later-lines](bug-first-deployment-expires-later-lines.md): `tx send` let later lines expire while it waited for a first deployment.
 - [follower-of-delayed-producer-is-fresh](bug-follower-of-delayed-producer-is-fresh.md): The follower of a delayed producer reported 8 s old state as fresh.
 - [follower-ready-below-late-parent](bug-follower-ready-below-late-parent.md): A follower that started below a stale parent became fresh on old state.
 - [foreign-file-erases-votes](bug-foreign-file-erases-votes.md): A foreign file made a producer delete its journal while its disk counted as intact.
@@ -341,6 +342,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [large-receipt-waits-for-archive](bug-large-receipt-waits-for-archive.md): A large receipt of an archived block waited for other clients' archive reads.
 - [large-transactions-stall-thin-links](bug-large-transactions-stall-thin-links.md): On thin links, one player's large calls cost one view after another.
 - [late-clock-raises-view-timeout](bug-late-clock-raises-view-timeout.md): A late clock raised the view timeout to 12 s.
+- [late-clock-skips-seed-check](bug-late-clock-skips-seed-check.md): A producer whose clock was behind did not ask its seeds at its start.
 - [late-old-node-never-exits](bug-late-old-node-never-exits.md): A node that missed a protocol switch retried forever instead of exiting with code 3.
 - [late-resume-marks-live-archive](bug-late-resume-marks-live-archive.md): A late `chain resume` marked the running chain's archive as abandoned for good.
 - [leader-declines-before-requesting-parent](bug-leader-declines-before-requesting-parent.md): A leader whose parent block was withheld declined its turn before it had asked for that block.
@@ -376,7 +378,9 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [old-guest-overwrites-new-backup](bug-old-guest-overwrites-new-backup.md): Saving or removing one guest's key destroyed the only copy of another's.
 - [old-node-omits-sponsored](bug-old-node-omits-sponsored.md): Beside a 0.2.0 node, histories and totals could miss what a sponsor had paid.
 - [old-tab-leaves-backup](bug-old-tab-leaves-backup.md): A call that only a tab of release 0.3.0 collected was reported again.
+- [older-backup-counts-as-newer](bug-older-backup-counts-as-newer.md): A guest key whose backup had failed was never backed up, and the key that it replaced came back.
 - [one-rejection-throttles-sender](bug-one-rejection-throttles-sender.md): One rejection that waited for room in a block throttled its sender.
+- [ordinary-events-prolong-failover](bug-ordinary-events-prolong-failover.md): With events of 600 bytes after each draw, a failed leader stopped the chain for up to 4 s.
 - [origin-with-default-port](bug-origin-with-default-port.md): An entry of `api.cors_origins` with its default port matched no browser.
 - [outdated-limit-waits-for-expiry](bug-outdated-limit-waits-for-expiry.md): A repeated call waited for its expiry after an unseen fall of its allowance.
 - [overlapping-lost-records](bug-overlapping-lost-records.md): After a repeated recovery, lost blocks were answered as retryable.
@@ -413,6 +417,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [recovery-reinstates-key](bug-recovery-reinstates-key.md): A pending recovery reinstated a key that the owner had added and revoked.
 - [recovery-reinstates-session-key](bug-recovery-reinstates-session-key.md): A pending recovery reinstated a removed session key.
 - [refused-deployment-is-validated-for-free](bug-refused-deployment-is-validated-for-free.md): Admission validated the module of each refused deployment for free.
+- [refusing-seed-halts-chain](bug-refusing-seed-halts-chain.md): A seed that closed connections kept a healthy quorum halted after an outage.
 - [regular-players-wait-behind-burst](bug-regular-players-wait-behind-burst.md): At a follower, regular players waited behind the whole burst of other accounts.
 - [relay-repeats-large-transaction](bug-relay-repeats-large-transaction.md): Two relays sent every copy of a large transaction, which cost views on links that could carry it.
 - [removal-base-shifts-with-revoked-keys](bug-removal-base-shifts-with-revoked-keys.md): With 32 revoked keys, the wrong removals made a pending `remove_key` stale.

@@ -10,7 +10,7 @@ same epoch number and a higher view, they adopt that, and finality stops until t
 **Cause.** The mesh checks only producer keys, and a certificate names no recovery.
 
 **Attempts.** A producer that starts [now asks its seeds first](bug-missed-producer-halts-resumed-chain.md). That does not cover
-one that kept running, runs release 0.3.0, or starts while no seed answers or beside a seed or a producer of its own branch. With
+one that kept running, runs release 0.3.0, or starts while no seed answers, [with a replaced network key](bug-refusing-seed-halts-chain.md), or beside a seed or a producer of its own branch. With
 the old network key, a node that probes it before its first handshake has ended also still stops with a conflict.
 
 Three designs were rejected without being built. Release 0.3.0 cannot join a mesh whose handshake includes the network key, and a

@@ -13,7 +13,7 @@ although no node of theirs had the block.
 
 **Fix.** A seed's later branch of an ended epoch also supersedes a producer that has not been ready since its start, unless a
 seed or a producer shares its branch. A producer whose last block is over 10 s old asks its seeds before it joins the mesh. It
-stays outside while it is superseded, or while a seed has refused its network keys and no seed or producer has accepted one.
+stays outside while it is superseded. Staying outside after a refused network key [was undone](bug-refusing-seed-halts-chain.md).
 [Other cases remain](bug-mesh-ignores-network-key.md).
 
 **Failed attempt.** The first version stayed outside the mesh but served its blocks. Its first handshake ended before the
@@ -22,9 +22,8 @@ status publisher had subscribed, and no later event woke that task.
 **Rejected.** Counting refusals against acceptances: a proxy in front of a stopped seed looks like a refusal. Counting only
 seeds' acceptances: a producer whose only seed is the excluded machine would never return.
 
-**Cost.** Such a start joins the mesh after one handshake with each seed, at most 2 s later. A producer with a wrong network key no
-longer votes after it. A seed with a quorum of retired keys can delay a starting producer until that reaches an honest
+**Cost.** Such a start joins the mesh after one handshake with each seed, at most 2 s later.
+A seed with a quorum of retired keys can delay a starting producer until that reaches an honest
 seed or producer.
 
-**Test.** `lost_disks::producer_of_an_undone_epoch_withholds_its_blocks_and_stops_no_other_producer` and
-`producer_starts_outside_the_mesh_until_a_seed_or_a_producer_accepts_its_network_key`.
+**Test.** `lost_disks::producer_of_an_undone_epoch_withholds_its_blocks_and_stops_no_other_producer`.

@@ -29,8 +29,6 @@ pub(crate) const VIOLATION_SUSPENSION_TICKS: u64 = 240;
 struct StartEvidence {
     /// The seeds and producers that accept a network key of this node and do not contradict its chain.
     compatible_addresses: BTreeSet<String>,
-    /// Whether a seed has ended the authentication.
-    has_key_refusal: bool,
     /// Whether a branch of an ended epoch has superseded this producer.
     has_retired_branch: bool,
 }
@@ -196,7 +194,6 @@ impl Shared {
                     (self.status).send_modify(|status| status.superseded_height = None);
                 }
             }
-            Err(PeerError::Unauthenticated) if is_seed => evidence.has_key_refusal = true,
             Err(PeerError::OtherBranch) => drop(evidence.compatible_addresses.remove(address)),
             _ => {}
         }
@@ -205,13 +202,8 @@ impl Shared {
     /// Returns why the node may have missed a recovery, if its peers have given a reason.
     pub(crate) fn find_exclusion_reason(&self) -> Option<&'static str> {
         let has_later_branch = self.status.borrow().superseded_height.is_some();
-        if has_later_branch && !self.serves_history() {
-            return Some("a peer has another branch with later slots");
-        }
-        let evidence = self.start_evidence.lock();
-        (evidence.has_key_refusal && evidence.compatible_addresses.is_empty()).then_some(
-            "a seed refuses this node's network keys, and no seed or producer accepts one",
-        )
+        (has_later_branch && !self.serves_history())
+            .then_some("a peer has another branch with later slots")
     }
 
     /// Returns whether the highest header may be abandoned, so that no other node must get it.

@@ -33,7 +33,8 @@ pub(crate) fn create_chain_status(
         certificate: network.get_highest_certificate(),
         has_recent_block,
         // The other producers would adopt a certificate that a recovery has abandoned meanwhile.
-        is_mesh_deferred: !has_recent_block
+        // A clock that is behind the last block does not show that block's age.
+        is_mesh_deferred: start_time_us.abs_diff(block_time_us) > OLD_BLOCK_AGE_US
             && local_status.header.height > 0
             && local_status.epoch.producers.len() > 1,
         ..ChainStatus::default()

@@ -383,6 +383,15 @@ fn wait_until_blocks_are_old(kill_time: Instant) {
 
 #[test]
 fn producer_of_an_undone_epoch_withholds_its_blocks_and_stops_no_other_producer() {
+    check_return_from_an_undone_epoch(0);
+}
+
+#[test]
+fn producer_of_an_undone_epoch_stays_outside_the_mesh_with_a_clock_that_is_behind() {
+    check_return_from_an_undone_epoch(-3_600_000);
+}
+
+fn check_return_from_an_undone_epoch(clock_offset_ms: i64) {
     let devnet = TestDevnet::start("--producers 4 --accounts 10");
     devnet.run_json("epoch schedule --set deployment_delay_slots=3 --devnet net --force");
     wait_until("p3 has a block of epoch 1", || {
@@ -410,38 +419,31 @@ fn producer_of_an_undone_epoch_withholds_its_blocks_and_stops_no_other_producer(
         config.relay.advertised_address = Some(address)
     });
     wait_until_blocks_are_old(kill_time);
+    devnet.run_verb(&format!("skew --offset-ms={clock_offset_ms} p3"));
     devnet.run_verb("start p3");
     wait_until_blocks_are_withheld(&devnet, "p3");
     wait_for_log(&devnet, "p3", MESH_REFUSAL_LOG);
     devnet.wait_for_height("p0", devnet.get_height("p0") + 8);
 }
 
+/// A proxy in front of a stopped seed closes each connection, as a node with another network key does.
 #[test]
-fn producer_starts_outside_the_mesh_until_a_seed_or_a_producer_accepts_its_network_key() {
-    let devnet = TestDevnet::start("--producers 4 --accounts 10");
-    for name in ["p0", "p3"] {
+fn producers_resume_after_an_outage_although_their_only_seed_closes_connections() {
+    let devnet = TestDevnet::start("--producers 2 --accounts 10");
+    for name in ["p0", "p1"] {
         devnet.wait_for_height(name, 2);
     }
-    devnet.run_verb("kill p0 p3");
+    devnet.run_verb("kill p0 p1");
     let kill_time = Instant::now();
-    devnet.run_json("key generate other.key");
-    devnet.edit_config("p3", |config| {
-        config.relay.network_key_file = devnet.get_path("other.key")
-    });
-    let address = devnet.load_config("p3").relay.listen_address.to_string();
-    devnet.edit_config("p0", |config| config.relay.seeds = vec![address]);
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(move || listener.incoming().for_each(drop));
+    for name in ["p0", "p1"] {
+        devnet.edit_config(name, |config| config.relay.seeds = vec![address.clone()]);
+    }
     wait_until_blocks_are_old(kill_time);
-    let excluded_height = start_node(&devnet, "p3");
-    wait_for_log(&devnet, "p3", MESH_REFUSAL_LOG);
-
-    // The only seed of p0 refuses its key, and the quorum needs p0.
-    devnet.run_verb("start p0");
-    devnet.wait_for_height("p1", devnet.get_height("p1") + 8);
-    assert_eq!(devnet.get_height("p3"), excluded_height);
-
-    devnet.run_verb("kill p2");
-    devnet.write_file("other.key", devnet.read_file("net/network.key"));
-    devnet.wait_for_height("p1", devnet.get_height("p1") + 8);
+    let height = start_node(&devnet, "p0").max(start_node(&devnet, "p1"));
+    devnet.wait_for_height("p0", height + 4);
 }
 
 /// A producer that runs through a recovery uses these connections to pass on abandoned certificates.
