@@ -7,4 +7,6 @@
 
 **Fix.** It checks again directly before the removal, and otherwise leaves the transaction stored.
 
+**Cost.** None known. The transaction stays stored until another watcher or an identical call collects it.
+
 **Test.** `sdk/typescript/tests/double-payments.test.ts`, "a watcher that is aborted during its request…".

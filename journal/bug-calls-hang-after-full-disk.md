@@ -11,5 +11,7 @@ later calls shared a hung read.
 restore and send its transaction. So that call never throws `storage_failed`, which permits another call. It repeats the
 write each second until its timeout.
 
+**Cost.** While the disk stays full, such a call waits for its expiry or its timeout instead of failing at once.
+
 **Test.** `web/tests/tabs.test.ts`, "a call fails if the database closes during its read…" and "a call is not reported as
 unsent if the database closes…".

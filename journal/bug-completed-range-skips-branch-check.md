@@ -8,4 +8,6 @@
 
 **Fix.** It ends only after the check.
 
+**Cost.** Such a subscription ends only after the read of that block's header. The delay was not measured.
+
 **Test.** `completed_range_is_checked_against_the_live_branch`.

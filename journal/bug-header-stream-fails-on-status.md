@@ -8,4 +8,6 @@
 
 **Fix.** It skips `status` events.
 
+**Cost.** None known.
+
 **Test.** `header_stream_continues_after_a_status_event`.

@@ -9,4 +9,6 @@
 **Fix.** A cached block is encoded on the ordinary read threads. One that leaves the cache between two of its
 receipts is loaded again, within the timeout of the archive.
 
+**Cost.** The encoding shares the ordinary read threads with other reads. Their delay was not measured.
+
 **Test.** `large_receipts_of_a_loaded_block_do_not_wait_for_the_archive`.

@@ -12,4 +12,7 @@ a later slot than its parent.
 
 **Fix.** That error has `from_height` and `to_height` too. A range may end with the last block before a gap.
 
+**Cost.** Two more fields in that error, and a second search for a history whose end meets a gap. Its time was not
+measured.
+
 **Test.** `archive_restore::lost_blocks_fail_no_range_beside_them_and_no_verification_from_the_snapshot`.

@@ -9,4 +9,6 @@
 
 **Fix.** Every matching record is tried. Merging the records would extend one whose gap a writer has filled.
 
+**Cost.** A read of a lost block repeats the check in the archive for each matching record. Its time was not measured.
+
 **Test.** `a_repeated_recovery_extends_the_lost_blocks`.

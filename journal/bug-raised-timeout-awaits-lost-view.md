@@ -11,5 +11,8 @@ and waited it out, because at most `f` views end early between two final blocks.
 **Fix.** The configured timeouts apply once more than `f` producers are unreachable or have voted to nullify. Such a view still counts
 as timed out. Otherwise only the first producer to time out would raise its timeout while `f` are down.
 
+**Cost.** Such a view ends after the configured timeout even if an unreachable producer would have returned within the
+raised one. That case was not measured.
+
 **Tests.** `raised_view_timeout_ends_once_the_view_cannot_become_final`.
 `chain_slows_down_with_slow_syncs_while_f_producers_are_down` checks that the timeout still grows.

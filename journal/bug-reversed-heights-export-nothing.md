@@ -7,4 +7,6 @@
 **Fix.** `--from-height` is compared with `--to-height` itself. Without `--to-height`, the height after the final one
 still gives an empty file.
 
+**Cost.** A script that passes such a range when there is no new block now fails instead of getting an empty file.
+
 **Test.** `export_consistency::first_height_after_the_last_is_refused`.

@@ -11,5 +11,8 @@ conflict, while new requests were refused.
 **Fix.** Such a block must name the last delivered one as its parent, and a diverged node delivers none. A conflict
 closes the public sockets and streams.
 
+**Cost.** One lookup of the parent's id for each certified block, which was not measured. After a conflict, subscribers
+with `allow_stale` must use another node.
+
 **Test.** `certified_block_of_another_branch_joins_no_feed` and
 `conflict_closes_the_open_sockets_that_allow_stale_answers`.

@@ -8,4 +8,6 @@
 
 **Fix.** The answer is `not_ready`.
 
+**Cost.** None known. Both refusals are retryable.
+
 **Test.** `stale_node_with_a_full_mempool_blames_no_sender`.

@@ -10,4 +10,6 @@ report a chain as verified that was not, but no command could check the rest.
 
 **Fix.** `verify --snapshot FILE` starts from the snapshot, as `tx replay` does, and the failure names that option.
 
+**Cost.** One more option. With it, the blocks up to the snapshot are neither replayed nor compared.
+
 **Test.** `archive_restore::lost_blocks_fail_no_range_beside_them_and_no_verification_from_the_snapshot`.

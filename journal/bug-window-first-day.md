@@ -12,5 +12,7 @@ and has used `A + d`. Only a rule under which nothing decays for 24 hours avoids
 
 **Change.** None. The [manual](../docs/reference/billing.md#the-usage-window) states the bound.
 
+**Cost.** None, because no code was changed.
+
 **Test.** `first_day_admits_the_allowance_and_at_most_one_refill` checks that a greedy account gets its allowance and
 the linear refill, and no more.

@@ -9,4 +9,7 @@ archive. After eight in its lifetime, it would restart at the first search that 
 
 **Fix.** It starts again at each height.
 
+**Cost.** A writer that has fallen behind again waits for all eight searches, so it restarts later. The delay was not
+measured.
+
 **Test.** `new_block_resets_the_failed_searches`, which covers only the counter.

@@ -6,4 +6,6 @@
 
 **Fix.** A node that has received SIGTERM exits instead.
 
+**Cost.** None known. The import waits for the node's next start.
+
 **Test.** `archive_restore::a_writer_does_not_restart_after_sigterm`.

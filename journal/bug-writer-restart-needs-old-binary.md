@@ -6,4 +6,6 @@
 
 **Fix.** It looks up the path at its start, and so restarts with the new binary, as a supervisor would.
 
+**Cost.** A writer can switch to an installed binary before the operator restarts it.
+
 **Test.** `archive_restore::a_writer_restarts_after_its_binary_was_replaced`.

@@ -105,3 +105,17 @@ Testers who wrote none of these fixes read the tests that changed from `76e2a50`
 | "A history continues from a newer node's cursor" | Its mock accepted a request without a cursor | Weaker, and restored |
 | `callWithFault` | Ignored the record of a backup's removal | Weaker. It now requires that a reload clears that record |
 | Two checks of an empty `localStorage` | They poll, because that record outlasts a call by one write | Slightly weaker, and justified |
+
+## The fixes of guests' backups, deployments and refused keys
+
+A model that wrote none of these changes read the tests that `5ca9c93`, `b5152ee` and `264115a` changed. It did not run them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `guest.test.ts` | **Limit changed:** the sign-up role may create 100 accounts a day instead of 50 | As strict. That is the fixture's supply of accounts, of which the tests' one address gets half. No test in the file asserts it, and `sign-up.test.ts`, which tests the limit, is unchanged |
+| The audit's prize game | Posts its two deployments to a node instead of using `tx send` | As strict. The same signed bytes must still be final and `executed`, now without failover. The modules, faults and checker are unchanged. The audit no longer runs `tx send`, whose refusal is intended and has `each_command_that_deploys_refuses_a_call_that_would_cancel_a_draw` |
+| `producer_starts_outside_the_mesh_until_a_seed_or_a_producer_accepts_its_network_key` | Replaced by `producers_resume_after_an_outage_although_their_only_seed_closes_connections` | **Weaker** for exclusion, because that rule [was undone](bug-refusing-seed-halts-chain.md). Stricter for progress: no producer has a working seed, where one lacked it. The seed is a listener that closes, not a node with another key |
+
+The deleted test also showed that an excluded producer joins the mesh without a restart once the reason has ended. That path remains for a
+producer that a seed's branch has superseded, and the tests of `lost_disks` do not reach it. At `264115a`, the
+[known issue's](bug-mesh-ignores-network-key.md) test covers a producer that keeps running, but not one that starts with a refused key.
