@@ -11,7 +11,7 @@ use commonware_p2p::authenticated::lookup::Oracle;
 use commonware_p2p::{Blocker, Recipients};
 use commonware_runtime::Clock;
 use commonware_utils::ordered::Set;
-use meterchain_platform::Clocks;
+use meterchain_platform::{Clocks, NodeEvent, emit_event};
 use meterchain_types::{Version, decode, encode};
 use tokio::sync::{OwnedMutexGuard, mpsc};
 
@@ -240,6 +240,7 @@ impl<A: Application> ControlActor<A> {
                 }
             }
             Body::PollRequest { nonce } => {
+                emit_event(NodeEvent::PollRequestReceived);
                 self.status.record_peer_start();
                 self.sender
                     .send(&Recipients::One(key.clone()), self.answer_poll(nonce));

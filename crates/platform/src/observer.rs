@@ -20,6 +20,8 @@ pub enum NodeEvent {
     VoteWithheld,
     /// The rejoin gate permitted the nullify vote of a stalled view.
     NullifyReleased { epoch: u64, view: u64 },
+    /// A peer's rejoin gate asked this producer what it knows.
+    PollRequestReceived,
     /// The rejoin gate finished its poll.
     GateOpened,
     /// A corrupt voting record was replaced.

@@ -98,6 +98,7 @@ fn check_event(checker: &SharedChecker, event: NodeEvent) {
         NodeEvent::ReceiptStreamed { byte_count } if byte_count < LARGE_RECEIPT_BYTES => return,
         NodeEvent::ReceiptStreamed { .. } => "node.streamed_large_receipts",
         NodeEvent::ParentMissing => "node.declined_turns",
+        NodeEvent::PollRequestReceived => "gate.poll_requests",
         NodeEvent::BlockRequested => "node.block_requests",
     };
     checker.add_count(counter, 1);

@@ -176,6 +176,8 @@ impl<E: RuntimeContext> Poller<E> {
                 }
                 Some((key, input)) = self.inputs.recv() => match input {
                     _ if replies.contains_key(&key) => {}
+                    // Only the timer asks such a peer again, because it answers a request with its own.
+                    PollInput::PeerStarted if lost_peers.contains(&key) => {}
                     PollInput::PeerStarted => self.control.send(&Recipients::One(key), Body::PollRequest { nonce }),
                     PollInput::Reply(reply) => {
                         if reply.nonce == nonce && self.record_certificates(&reply) {

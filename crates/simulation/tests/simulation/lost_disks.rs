@@ -117,6 +117,24 @@ fn all_producers_emptied_halt_until_the_operator_resumes_the_chain() {
     run_checked(&scenario);
 }
 
+#[test]
+fn emptied_producers_poll_each_other_only_at_the_retry_interval() {
+    let mut scenario = Scenario {
+        follower_count: 1,
+        ..Scenario::new(1, 4, 12_000)
+    };
+    scenario.add_fault(3_250, 1_000, 0..4, WIPE);
+    scenario.add_fault(3_300, 5_000, [], Fault::ExpectedHalt);
+    scenario.add_fault(8_500, 100, 0..4, Fault::OperatorResume);
+    let request_count = run_checked(&scenario).get_count("gate.poll_requests");
+    // Each of 4 producers asks 3 peers every 50 ms, for less than half of the scenario.
+    let max_count = 4 * 3 * 6_000 / 50;
+    assert!(
+        (1..=max_count).contains(&request_count),
+        "{request_count} poll requests, expected at most {max_count}"
+    );
+}
+
 /// Two lost disks and two dead producers leave the three witnesses that seven producers need.
 #[test]
 fn emptied_producers_restore_a_quorum_with_the_fewest_witnesses() {
