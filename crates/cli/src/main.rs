@@ -133,6 +133,9 @@ fn main() -> ExitCode {
         command,
     } = parse_arguments();
     logging::install_subscriber(log_format, matches!(command, Command::Node { .. }));
+    if matches!(command, Command::Tx(tx::TxCommand::Send { .. })) {
+        tx::log_pending_ids_on_signal();
+    }
     runtime::raise_open_file_limit();
     allocator::release_memory_only_when_idle();
     match run_command(command, Output { is_json: json }) {

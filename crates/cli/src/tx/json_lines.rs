@@ -76,6 +76,11 @@ impl<T: Serialize> LineWriter<T> {
         Self(output.is_json.then(Vec::new))
     }
 
+    /// Returns whether nothing is printed before [`Self::finish`].
+    pub fn is_buffered(&self) -> bool {
+        self.0.is_some()
+    }
+
     pub fn write_batch(&mut self, items: Vec<T>) -> anyhow::Result<()> {
         match &mut self.0 {
             Some(collected) => collected.extend(items),

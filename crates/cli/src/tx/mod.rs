@@ -2,6 +2,7 @@
 
 mod json_lines;
 mod owed_calls;
+mod pending_ids;
 mod replay;
 mod send;
 mod sign;
@@ -12,6 +13,7 @@ use meterchain_crypto::SecretKey;
 use meterchain_node::read_key_file;
 use meterchain_types::{CallId, TransactionId};
 
+pub use self::pending_ids::log_pending_ids_on_signal;
 use crate::options::NetworkOptions;
 use crate::output::{Output, print_json};
 use crate::prepared_transaction::PreparedTransaction;

@@ -8,6 +8,7 @@ use meterchain_types::{SignedTransaction, SystemAction, decode};
 use serde::Deserialize;
 
 use super::json_lines::{LineReader, LineWriter};
+use super::pending_ids;
 use crate::contract::{finish_deployment, is_recent_deployment};
 use crate::options::Network;
 use crate::output::Output;
@@ -58,7 +59,7 @@ pub async fn send_transactions(
 ) -> anyhow::Result<()> {
     let (mut writer, mut counts) = (LineWriter::new(output), ResultCounts::default());
     let result = send_batches(network, is_forced, &mut writer, &mut counts).await;
-    writer.finish()?;
+    (writer.finish()).inspect_err(|_| pending_ids::log_pending_ids())?;
     match (result, counts.check_executed()) {
         (Err(error), Err(summary)) => bail!("{error:#}\nbefore that, {summary}"),
         (result, summary) => result.and(summary),
@@ -120,11 +121,7 @@ async fn send_batches(
             }
             transactions.push(transaction);
         }
-        // In a pipe from `tx sign`, nothing else shows the ids if the process is killed.
-        tracing::info!(
-            "sending the lines from {first_line_number} on as {}",
-            Vec::from_iter(transactions.iter().map(|signed| signed.id().to_string())).join(" ")
-        );
+        pending_ids::record_batch(first_line_number, &transactions);
         let results: Vec<TransactionResult> = (client.submit_until_final(&transactions).await)
             .with_context(|| format!("no node accepted the lines from {first_line_number} on"))?;
         for result in &results {
@@ -143,7 +140,10 @@ async fn send_batches(
             (results[*index].receipt.as_ref())
                 .is_some_and(|receipt| receipt["outcome"] == "executed")
         });
-        writer.write_batch(results)?;
+        (writer.write_batch(results)).inspect_err(|_| pending_ids::log_pending_ids())?;
+        if !writer.is_buffered() {
+            pending_ids::clear_batches();
+        }
         deferred_deployments.retain(|(_, earlier)| {
             (deployments.iter()).all(|(_, _, call, _)| call.sender != earlier.sender)
         });

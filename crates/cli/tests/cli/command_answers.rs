@@ -1,15 +1,17 @@
 //! What the commands report when a request fails, a node is stale or old, or the input is wrong.
 
+use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
-use std::process::{Child, Stdio};
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::intercepted_requests::{Reply, intercept_requests, run_intercepted};
-use crate::support::{TestDevnet, Workspace, create_request, is_ready, wait_until};
+use crate::support::{Completion, TestDevnet, Workspace, create_request, is_ready, wait_until};
 use crate::upgrade_checks::{deploy_source, start_contract_devnet};
 
 #[test]
@@ -335,6 +337,70 @@ fn interrupted_command_has_logged_the_id_of_its_transaction() {
             devnet.run_json(&format!("tx get {id} --devnet net"))["status"] == "final"
         });
     }
+}
+
+/// Starts `command` with the content of the file `lines` on stdin, and with pipes for its output.
+fn spawn_with_pipes(devnet: &TestDevnet, command: &mut Command) -> Child {
+    (command.stdin(File::open(devnet.get_path("lines")).unwrap()))
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap()
+}
+
+#[test]
+fn tx_send_writes_no_id_to_a_stderr_pipe_if_it_prints_the_results() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let line = &devnet.sign_requests(&[create_request("player0", "roll", json!({}))])[0];
+    devnet.write_file("lines", line.to_string());
+    for arguments in ["tx send --devnet net", "tx send --devnet net --json"] {
+        let child = spawn_with_pipes(&devnet, &mut devnet.create_command(arguments));
+        let output = child.wait_with_output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{stderr}");
+        assert!(!stderr.contains(line["id"].as_str().unwrap()), "{stderr}");
+
+        let output = (devnet.create_command(arguments))
+            .stdin(File::open(devnet.get_path("lines")).unwrap())
+            .stdout(File::create("/dev/full").unwrap())
+            .output()
+            .unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(1), "{stderr}");
+        assert!(stderr.contains(line["id"].as_str().unwrap()), "{stderr}");
+    }
+}
+
+#[test]
+fn tx_send_writes_pending_ids_to_a_stderr_pipe_and_ends_by_the_signal() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let line = &devnet.sign_requests(&[create_request("player0", "roll", json!({}))])[0];
+    devnet.write_file("lines", line.to_string());
+    let ((submission_sender, submission), (exit_sender, exit)) =
+        (mpsc::channel(), mpsc::channel::<()>());
+    let devnet = &devnet;
+    let run_until_submission = move |arguments: &str| {
+        let child = spawn_with_pipes(devnet, &mut devnet.create_command(arguments));
+        submission.recv_timeout(Duration::from_secs(180)).unwrap();
+        kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+        let output = child.wait_with_output().unwrap();
+        drop(exit_sender);
+        assert_eq!(output.status.signal(), Some(Signal::TERM.as_raw()));
+        Completion {
+            exit_code: output.status.code(),
+            stdout: String::from_utf8(output.stdout).unwrap(),
+            stderr: String::from_utf8(output.stderr).unwrap(),
+        }
+    };
+    let Completion { stdout, stderr, .. } =
+        intercept_requests("tx send", run_until_submission, |path| {
+            if path.starts_with("/v1/transactions") && submission_sender.send(()).is_ok() {
+                exit.recv().unwrap_err();
+            }
+            Reply::Forward(devnet.get_url("p0"))
+        });
+    assert_eq!(stdout, "");
+    assert!(stderr.contains(line["id"].as_str().unwrap()), "{stderr}");
 }
 
 #[test]
