@@ -381,6 +381,51 @@ test("no account is created until the backup of its key is written", async () =>
   await getField(page, "Player").waitFor();
 });
 
+test("a recovery whose key has no backup fails, and leaves the previous key", async () => {
+  const [{ page, name }, other] = [await startGuest(), await startGuest()];
+  page.on("dialog", (dialog) => void dialog.accept());
+  await clickButton(page, "End session");
+  await page.getByLabel("Guest name").fill(other.name);
+  await page.evaluate("void (IDBObjectStore.prototype.put = function () { this.transaction.abort(); })");
+  await clickButton(page, "I lost my key");
+  await expectText(page.getByRole("alert")).toContain("cannot save the account's key");
+  await page.locator("pre").waitFor({ state: "detached" });
+  await page.reload();
+  await clickButton(page, `Continue as ${name}`);
+  await expectText(getField(page, "Player")).toBe(name);
+});
+
+/** Returns a page whose backup has the key of `name`, and whose `localStorage` has only one that release 0.3.0 stored. */
+async function startGuestWithEarlierKey() {
+  const [{ page, name }, earlier] = [await startGuest(), await startGuest()];
+  const entries = await earlier.page.evaluate(() => Object.entries<unknown>(localStorage));
+  await reloadWithStorage(
+    page,
+    Object.fromEntries(entries.filter(([key]) => /\/guest\/(key|account|state)$/.test(key))),
+  );
+  await getButton(page, `Continue as ${earlier.name}`).waitFor();
+  return { page, name, earlierName: earlier.name };
+}
+
+test("saving and removing a key of release 0.3.0 that a crash has brought back restores the later guest's key", async () => {
+  const { page, name } = await startGuestWithEarlierKey();
+  page.on("dialog", (dialog) => void dialog.accept());
+  await saveKey(page);
+  await clickButton(page, "Remove the key");
+  await getButton(page, `Continue as ${name}`).click();
+  await expectText(getField(page, "Player")).toBe(name);
+});
+
+test("the question before replacing a key of release 0.3.0 names the later guest of the backup too", async () => {
+  const { page, name, earlierName } = await startGuestWithEarlierKey();
+  await page.getByLabel("Guest name").fill(earlierName);
+  const question = page
+    .waitForEvent("dialog")
+    .then((dialog) => dialog.dismiss().then(() => dialog.message()));
+  await clickButton(page, "I lost my key");
+  expect(await question).toContain(`the key of ${earlierName} and of ${name}`);
+});
+
 test("a new account does not overwrite a backup that was unreadable when the page loaded", async () => {
   const { page, name } = await startGuest();
   await page.addInitScript(createOpenFailureScript("meterchain-guest-keys"));

@@ -314,6 +314,48 @@ test.each([0, 60_000])(
   },
 );
 
+/** Fails each removal of a backup or a claim while `isDiskFull`. `openRemovals` names the stores that await one. */
+const FULL_DISK_SCRIPT = `let isDiskFull = true;
+  const openRemovals = new Set();
+  const { put, delete: remove } = IDBObjectStore.prototype;
+  const trackRemoval = ({ name, transaction }) => {
+    openRemovals.add(name);
+    transaction.addEventListener("complete", () => openRemovals.delete(name));
+    if (isDiskFull) transaction.abort();
+  };
+  IDBObjectStore.prototype.put = function (record) {
+    const request = put.call(this, record);
+    if ("removalTimeMs" in record) trackRemoval(this);
+    return request;
+  };
+  IDBObjectStore.prototype.delete = function (id) {
+    const request = remove.call(this, id);
+    trackRemoval(this);
+    return request;
+  };
+  const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));`;
+
+test("a call that returned on a full disk does not stop another client once the disk is free", async () => {
+  const script = `${FULL_DISK_SCRIPT}
+    const firstOutcome = await callRoll(client);
+    await sleep(500);
+    // The marker has not reached the disk.
+    localStorage.clear();
+    isDiskFull = false;
+    for (let count = 0; openRemovals.size > 0 && count < 600; count++) await sleep(100);
+    return [firstOutcome, [...openRemovals], await callRoll(createClient())];`;
+  expect(await runWithClient(script)).toEqual(["executed", [], "executed"]);
+});
+
+test("a call that returned on a full disk does not stop its client before the removal is repeated", async () => {
+  const script = `${FULL_DISK_SCRIPT}
+    const firstOutcome = await callRoll(client);
+    await sleep(500);
+    localStorage.clear();
+    return [firstOutcome, await callRoll(client)];`;
+  expect(await runWithClient(script)).toEqual(["executed", "executed"]);
+});
+
 /** Returns a page with a stored call that no node has received, and with the functions `createClient` and `callRoll`. */
 async function openPageWithUnsentCall(setup = ""): Promise<Page> {
   const proxy = await FaultProxy.start(devnet.getUrl());

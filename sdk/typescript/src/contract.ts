@@ -208,6 +208,9 @@ export class Contract<A extends Abi = Abi> {
     const table = getDeclaration(this.abi, "tables", tableName);
     const prefixText = formatKeyParts(table, parseKeyParts(table, prefix ?? [], false));
     let cursor: string | null | undefined = after && hex.encode(encodeRowKey(table, after));
+    const prefixHex = hex.encode(encodeRowKey(table, prefix ?? [], false));
+    // A node refuses a cursor outside the prefix. Such a key precedes or follows all of its rows.
+    if (cursor && !cursor.startsWith(prefixHex)) cursor = cursor < prefixHex ? undefined : null;
     for (let remainingCount = limit; remainingCount > 0 && cursor !== null;) {
       const query = { prefix: prefixText, cursor, limit: Math.min(remainingCount, MAX_PAGE_SIZE) };
       const page: RowPage = await this.#transport.requestAnyNode({ path: this.#getRowsPath(table), query });

@@ -3,6 +3,9 @@
 /** Firefox before version 115 gives the second in a private window. A full or damaged disk gives other errors. */
 const DENIAL_NAMES = ["SecurityError", "InvalidStateError"];
 
+/** The interval between the attempts at a removal that has failed, as on a full disk. */
+export const WRITE_RETRY_INTERVAL_MS = 250;
+
 /** The browser lacks IndexedDB, or denies it to this page. */
 class DeniedError extends Error {}
 

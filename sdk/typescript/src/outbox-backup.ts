@@ -3,7 +3,7 @@
  * after a write, whereas an IndexedDB transaction can wait for the disk.
  */
 
-import { IndexedStore } from "./indexed-store.js";
+import { IndexedStore, WRITE_RETRY_INTERVAL_MS } from "./indexed-store.js";
 import type { SignedTransaction } from "./models.js";
 import type { TabClaims } from "./tab-claims.js";
 import { sleep } from "./timers.js";
@@ -36,6 +36,8 @@ export class OutboxBackup {
   readonly #records = new IndexedStore<StoredRecord>("outbox");
   readonly #store: TransactionStore;
   readonly #claims: TabClaims | undefined;
+  /** The removals whose write has failed, and is being repeated. */
+  readonly #unwrittenRemovals = new Map<string, RemovalRecord>();
   #restoration: Promise<boolean> | undefined;
   #hasReadRecords = false;
   #latestRecords: StoredRecord[] = [];
@@ -68,17 +70,35 @@ export class OutboxBackup {
     return (record.firstRemovalTimeMs ?? record.removalTimeMs) < timeMs;
   }
 
-  /** Releases the claim of `id`, and records its removal from the store, which a crash can undo. Resolves once that record is on disk. */
+  /**
+   * Releases the claim of `id`, and records its removal from the store, which a crash can undo. Resolves once that
+   * record is on disk, or its first write has failed.
+   */
   async removeRecord(id: string): Promise<void> {
     const record = { id, removalTimeMs: Date.now() };
     addMarker(id);
     const release = Promise.resolve(this.#claims?.releaseClaim(id));
-    const isCommitted = await this.#records.commitRequests((store) => store.put(record), "strict");
-    if (isCommitted !== false)
-      void release.then(() => accessLocalStorage((storage) => storage.removeItem(MARKER_PREFIX + id)));
+    const removeMarker = () =>
+      release.then(() => accessLocalStorage((storage) => storage.removeItem(MARKER_PREFIX + id)));
+    if (await this.#writeRemoval(record)) void removeMarker();
+    else if (!this.#unwrittenRemovals.has(id)) void this.#repeatRemoval(record).then(removeMarker);
     if (performance.now() - this.#pruningTime < PRUNING_INTERVAL_MS) return;
     this.#pruningTime = performance.now();
     void this.#records.readRecords().then((records) => this.#applyRemovals(records));
+  }
+
+  /** Returns false if the write fails. */
+  async #writeRemoval(record: RemovalRecord): Promise<boolean> {
+    return (await this.#records.commitRequests((store) => store.put(record), "strict")) !== false;
+  }
+
+  /** Repeats a failed write until it succeeds. On a full disk, the marker may never reach the disk either. */
+  async #repeatRemoval(record: RemovalRecord): Promise<void> {
+    const { id, removalTimeMs: firstRemovalTimeMs } = record;
+    this.#unwrittenRemovals.set(id, record);
+    do await sleep(WRITE_RETRY_INTERVAL_MS);
+    while (!(await this.#writeRemoval({ id, removalTimeMs: Date.now(), firstRemovalTimeMs })));
+    this.#unwrittenRemovals.delete(id);
   }
 
   /** Applies each record of a removal in `records`. */
@@ -118,6 +138,7 @@ export class OutboxBackup {
       );
     let records = await this.#records.readRecords();
     if (!records) return false;
+    records = records.map((record) => this.#unwrittenRemovals.get(record.id) ?? record);
     this.#latestRecords = records;
     let missingIds = records
       .filter((record) => "callId" in record && isMissing(record.id))

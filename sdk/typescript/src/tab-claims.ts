@@ -4,9 +4,9 @@
  */
 
 import { MeterchainError } from "./errors.js";
-import { IndexedStore } from "./indexed-store.js";
+import { IndexedStore, WRITE_RETRY_INTERVAL_MS } from "./indexed-store.js";
 import type { SignedTransaction } from "./models.js";
-import { raceTimeout } from "./timers.js";
+import { raceTimeout, sleep } from "./timers.js";
 
 /** By then every tab finds the transaction in `localStorage`. */
 const CLAIM_LIFETIME_MS = 10_000;
@@ -46,7 +46,11 @@ export class TabClaims {
     return conflict;
   }
 
+  /** Repeats a failed write until the claim has expired. */
   async releaseClaim(id: string): Promise<void> {
-    await this.#claims.updateStore((store) => store.delete(id));
+    for (let elapsedMs = 0; elapsedMs < CLAIM_LIFETIME_MS; elapsedMs += WRITE_RETRY_INTERVAL_MS) {
+      if ((await this.#claims.updateStore((store) => store.delete(id))) !== false) return;
+      await sleep(WRITE_RETRY_INTERVAL_MS);
+    }
   }
 }

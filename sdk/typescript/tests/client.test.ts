@@ -268,6 +268,15 @@ test("a batch has one result per transaction, and its rows and events span pages
   expect(resent).toMatchObject({ code: "unknown_outcome", cause: { code: "batch_too_large" } });
 });
 
+test("a scan starts after a key that is outside its prefix", async () => {
+  await arcade.callAction(await client.getDevnetSigner("player5"), "open_pack", { count: 1 });
+  const scanAfter = (account: string) =>
+    collectItems(arcade.scanRows("items", { prefix: ["player5"], after: [account, 3], limit: 1 }));
+  for (const account of ["player", "player4"])
+    expect(await scanAfter(account)).toMatchObject([{ key: ["player5", 0n] }]);
+  for (const account of ["player50", "player6"]) expect(await scanAfter(account)).toEqual([]);
+});
+
 test("a signal ends a subscription", async () => {
   const controller = new AbortController();
   const blocks = client.subscribeBlocks({ signal: controller.signal });

@@ -85,15 +85,22 @@ async function commitGuestFields(
   const [id, previousKey] = [chain.chain_id, readGuestFields(chain).key];
   const previousPublicKey = localStorage.getItem(getStorageKey(chain, "public-key"));
   writeGuestFields(chain, fields);
+  // A key of release 0.3.0 has no public key, whose absence shows that `localStorage` has lost the backup's key.
+  const defersPublicKey = keepsOtherKey && fields.key !== undefined && !previousPublicKey;
+  if (defersPublicKey) storeText(getStorageKey(chain, "public-key"), undefined);
   const isCommitted = await keyBackups.updateRecords((records, store) => {
     const backup = records.find((record) => record.id === id);
     const removedKeys = new Set(backup?.removedPublicKeys);
     const replacedKey = previousKey ? SecretKey.fromHex(previousKey).publicKey : previousPublicKey;
     // A backup that has never seen the key in `localStorage` is the older one: that key's write has failed.
-    const isOtherKey = backup?.key && (!replacedKey || removedKeys.has(replacedKey));
+    const isOtherKey =
+      backup?.key &&
+      (replacedKey && previousPublicKey ? removedKeys.has(replacedKey) : backup.key !== previousKey);
     const keptBackup = keepsOtherKey && isOtherKey ? backup : undefined;
     if (keptBackup) void restoreGuest(chain);
     if (keptBackup && fields.key) return;
+    if (defersPublicKey && previousKey === readGuestFields(chain).key)
+      storeText(getStorageKey(chain, "public-key"), replacedKey ?? undefined);
     if (previousPublicKey) removedKeys.add(previousPublicKey);
     if (previousKey) removedKeys.add(SecretKey.fromHex(previousKey).publicKey);
     if (fields.key) removedKeys.delete(SecretKey.fromHex(fields.key).publicKey);
@@ -146,18 +153,31 @@ export function finishRecovery(chain: ChainInfo): void {
   if (isRecovering(state)) setGuestState(chain, state === "recovering" ? undefined : "saved");
 }
 
-/** Stores `guest`. Returns false if that would remove another key, and the player declines. */
+/**
+ * Stores `guest`. Returns false if that would remove another key, and the player declines. Throws and keeps the
+ * previous key if the write of the backup fails.
+ */
 export async function replaceGuest(
   chain: ChainInfo,
   { account, keys: [key] }: Guest,
   state: GuestState,
 ): Promise<boolean> {
   await requireRestoredGuest(chain);
-  const previous = readGuest(chain);
-  const question = `This replaces the key of ${previous?.account ?? ""} on this device. Without a saved copy, it is lost. Continue?`;
-  if (previous && previous.keys[0].publicKey !== key.publicKey && !confirm(question)) return false;
-  void commitGuestFields(chain, { key: key.toHex(), state, account });
-  return true;
+  // Beside a key of release 0.3.0, the backup can hold the only copy of another.
+  const backup = (await keyBackups.readRecords())?.find(({ id }) => id === chain.chain_id);
+  const previous = readGuestFields(chain);
+  const previousPublicKey = localStorage.getItem(getStorageKey(chain, "public-key")) ?? undefined;
+  const names = [previous, previousPublicKey ? undefined : backup].flatMap((fields) =>
+    fields?.key && fields.account && fields.key !== key.toHex() ? [fields.account] : [],
+  );
+  const question = `This replaces the key of ${[...new Set(names)].join(" and of ")} on this device. Without a saved copy, it is lost. Continue?`;
+  if (names.length > 0 && !confirm(question)) return false;
+  if ((await commitGuestFields(chain, { key: key.toHex(), state, account })) !== false) return true;
+  if (readGuestFields(chain).key === key.toHex()) {
+    writeGuestFields(chain, previous);
+    storeText(getStorageKey(chain, "public-key"), previousPublicKey);
+  }
+  throw new Error(STORAGE_FAILURE_MESSAGE);
 }
 
 export function isGuestName(name: string): boolean {

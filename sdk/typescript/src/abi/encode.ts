@@ -33,12 +33,16 @@ export function parseKeyParts(table: AbiTable, parts: unknown, isComplete: boole
     .map((type, index) => parseValue(type, parts[index], `key[${index}]`));
 }
 
-/** Returns the bytes under which a contract stores the row `key` of `table`. Their order is the keys' order. */
-export function encodeRowKey(table: AbiTable, key: unknown): Uint8Array {
-  const parts = parseKeyParts(table, key, true);
+/**
+ * Returns the bytes under which a contract stores the row `key` of `table`, or their prefix unless `isComplete`.
+ * Their order is the keys' order.
+ */
+export function encodeRowKey(table: AbiTable, key: unknown, isComplete = true): Uint8Array {
+  const parts = parseKeyParts(table, key, isComplete);
   const encoder = new Encoder();
   encoder.writeBytes(utf8ToBytes(`${table.name}\0`));
-  for (const [index, type] of table.key.entries()) encoder.writeBytes(encodeKeyPart(type, parts[index]));
+  for (const [index, type] of table.key.slice(0, parts.length).entries())
+    encoder.writeBytes(encodeKeyPart(type, parts[index]));
   return encoder.getBytes();
 }
 
