@@ -156,10 +156,22 @@ async fn run_operator_actions(network: &Network, actions: &[SystemAction]) -> Re
 /// If `call` is a deployment, which must be final, waits for its activation and checks it again,
 /// because the previous code has run until then.
 pub async fn finish_deployment(network: &Network, call: &Call, is_forced: bool) -> Result<()> {
+    finish_deployment_unless_replaced(network, call, is_forced, None).await
+}
+
+/// Like [`finish_deployment`], but with the `receipt_height` of `call`, it also succeeds once a later
+/// deployment has replaced the module.
+pub async fn finish_deployment_unless_replaced(
+    network: &Network,
+    call: &Call,
+    is_forced: bool,
+    receipt_height: Option<u64>,
+) -> Result<()> {
     if let Some(SystemAction::Deploy { code }) = call.decode_system_action() {
+        let code_hash = Hash::of_bytes(&code);
         let deployed =
-            wait_until_active(&network.client, call.sender, Hash::of_bytes(&code)).await?;
-        if !is_forced {
+            wait_until_active(&network.client, call.sender, code_hash, receipt_height).await?;
+        if !is_forced && deployed.code_hash == Some(code_hash) {
             (check_activated_upgrade(&network.client, &deployed, &code).await)
                 .context("the deployment is active, but checking it again failed")?;
         }
@@ -182,11 +194,17 @@ pub async fn is_recent_deployment(client: &Client, call: &Call) -> Result<bool> 
     )
 }
 
+/// With `receipt_height`, also returns once the latest deployment is of other code.
 async fn wait_until_active(
     client: &Client,
     contract: Name,
     code_hash: Hash,
+    receipt_height: Option<u64>,
 ) -> Result<ContractInfo> {
+    let is_replaced = |deployed: &ContractInfo| {
+        receipt_height.is_some_and(|height| deployed.height >= height)
+            && (deployed.versions.last()).is_some_and(|latest| latest.code_hash != code_hash)
+    };
     let delay_slots = client.get_chain().await?.parameters.deployment_delay_slots;
     let delay = Duration::from_micros(delay_slots.saturating_mul(SLOT_DURATION_US));
     tracing::info!("waiting {delay:?} until the code of {contract} is active");
@@ -194,6 +212,7 @@ async fn wait_until_active(
         loop {
             match client.find_contract(contract).await? {
                 Some(deployed) if deployed.code_hash == Some(code_hash) => return Ok(deployed),
+                Some(deployed) if is_replaced(&deployed) => return Ok(deployed),
                 _ => tokio::time::sleep(POLL_INTERVAL).await,
             }
         }

@@ -17,7 +17,9 @@ use std::path::PathBuf;
 use meterchain_types::{Hash, Name, PROTOCOL_VERSION};
 use serde_json::json;
 
-pub use self::deploy::{finish_deployment, is_recent_deployment};
+pub use self::deploy::{
+    finish_deployment, finish_deployment_unless_replaced, is_recent_deployment,
+};
 pub use self::harness::Sandbox;
 pub use self::module::{check_deployed_module, check_overflow_protection};
 use self::project::Project;

@@ -1,15 +1,16 @@
 //! `meterchain tx send`.
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use meterchain_client::{MAX_BATCH_SIZE, TransactionResult, TransactionStatus};
 use meterchain_types::{SignedTransaction, SystemAction, decode};
 use serde::Deserialize;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::json_lines::{LineReader, LineWriter};
 use super::pending_ids;
-use crate::contract::{finish_deployment, is_recent_deployment};
+use crate::contract::{finish_deployment_unless_replaced, is_recent_deployment};
 use crate::options::Network;
 use crate::output::Output;
 use crate::preflight::check_call;
@@ -18,6 +19,12 @@ use crate::submit::Call;
 #[derive(Deserialize)]
 struct SignedLine {
     transaction: String,
+}
+
+struct ExecutedDeployment {
+    line_number: u64,
+    call: Call,
+    receipt_height: Option<u64>,
 }
 
 #[derive(Default)]
@@ -58,7 +65,15 @@ pub async fn send_transactions(
     output: Output,
 ) -> anyhow::Result<()> {
     let (mut writer, mut counts) = (LineWriter::new(output), ResultCounts::default());
-    let result = send_batches(network, is_forced, &mut writer, &mut counts).await;
+    // Later lines would expire during a wait for an activation, so it runs beside them.
+    let (sender, receiver) = unbounded_channel();
+    let result = match tokio::join!(
+        send_batches(network, is_forced, &mut writer, &mut counts, sender),
+        wait_for_deployments(network, receiver, is_forced),
+    ) {
+        (Err(error), Err(wait_error)) => Err(anyhow!("{error:#}\n{wait_error:#}")),
+        (result, wait_result) => result.and(wait_result),
+    };
     (writer.finish()).inspect_err(|_| pending_ids::log_pending_ids())?;
     match (result, counts.check_executed()) {
         (Err(error), Err(summary)) => bail!("{error:#}\nbefore that, {summary}"),
@@ -97,11 +112,17 @@ async fn send_batches(
     is_forced: bool,
     writer: &mut LineWriter<TransactionResult>,
     counts: &mut ResultCounts,
+    executed_deployments: UnboundedSender<ExecutedDeployment>,
 ) -> anyhow::Result<()> {
     let (client, mut reader) = (&network.client, LineReader::from_stdin());
-    // Later lines would expire during a wait, so only an upgrade that needs another check delays them.
-    let mut deferred_deployments = Vec::<(u64, Call)>::new();
-    while let Some(lines) = reader.read_batch::<SignedLine>(MAX_BATCH_SIZE) {
+    loop {
+        let read_batch = move || (reader.read_batch::<SignedLine>(MAX_BATCH_SIZE), reader);
+        let lines;
+        (lines, reader) = tokio::task::spawn_blocking(read_batch).await?;
+        // `wait_for_deployments` closes the channel if it fails, and reports the error.
+        let Some(lines) = lines.filter(|_| !executed_deployments.is_closed()) else {
+            return Ok(());
+        };
         let first_line_number = lines[0].0;
         let (mut transactions, mut deployments) = (Vec::new(), Vec::new());
         for (line_number, line) in lines {
@@ -113,11 +134,7 @@ async fn send_batches(
             let deployment = check_deployment(network, &transaction, is_forced).await;
             let deployment = deployment.with_context(describe_line)?;
             if let Some(call) = deployment {
-                let is_deferred = is_forced
-                    || (client.find_contract(call.sender).await)
-                        .with_context(describe_line)?
-                        .is_none();
-                deployments.push((transactions.len(), line_number, call, is_deferred));
+                deployments.push((transactions.len(), line_number, call));
             }
             transactions.push(transaction);
         }
@@ -136,46 +153,39 @@ async fn send_batches(
                 (None, _) => counts.unknown_count += 1,
             }
         }
-        deployments.retain(|(index, ..)| {
-            (results[*index].receipt.as_ref())
-                .is_some_and(|receipt| receipt["outcome"] == "executed")
-        });
+        for (index, line_number, call) in deployments {
+            let receipt = results[index].receipt.as_ref();
+            if let Some(receipt) = receipt.filter(|receipt| receipt["outcome"] == "executed") {
+                let deployment = ExecutedDeployment {
+                    line_number,
+                    call,
+                    receipt_height: receipt["height"].as_u64(),
+                };
+                executed_deployments.send(deployment).ok();
+            }
+        }
         (writer.write_batch(results)).inspect_err(|_| pending_ids::log_pending_ids())?;
         if !writer.is_buffered() {
             pending_ids::clear_batches();
         }
-        deferred_deployments.retain(|(_, earlier)| {
-            (deployments.iter()).all(|(_, _, call, _)| call.sender != earlier.sender)
-        });
-        let mut upgrades = Vec::new();
-        for (_, line_number, call, is_deferred) in deployments {
-            match is_deferred {
-                true => deferred_deployments.push((line_number, call)),
-                false => upgrades.push((line_number, call)),
-            }
-        }
-        wait_for_deployments(network, &upgrades, is_forced).await?;
     }
-    wait_for_deployments(network, &deferred_deployments, is_forced).await
 }
 
 async fn wait_for_deployments(
     network: &Network,
-    deployments: &[(u64, Call)],
+    mut deployments: UnboundedReceiver<ExecutedDeployment>,
     is_forced: bool,
 ) -> anyhow::Result<()> {
-    for (line_number, call) in deployments {
-        let describe_line =
-            || format!("only the lines that have a result were sent: line {line_number}");
-        // A deployment that another one of its batch has replaced never becomes active.
-        let can_be_replaced = (deployments.iter()).any(|(other_number, other)| {
-            other_number != line_number && other.sender == call.sender
-        });
-        if !can_be_replaced
-            || (is_recent_deployment(&network.client, call).await).with_context(describe_line)?
-        {
-            (finish_deployment(network, call, is_forced).await).with_context(describe_line)?;
-        }
+    while let Some(ExecutedDeployment {
+        line_number,
+        call,
+        receipt_height,
+    }) = deployments.recv().await
+    {
+        (finish_deployment_unless_replaced(network, &call, is_forced, receipt_height).await)
+            .with_context(|| {
+                format!("only the lines that have a result were sent: line {line_number}")
+            })?;
     }
     Ok(())
 }

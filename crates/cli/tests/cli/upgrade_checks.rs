@@ -550,6 +550,56 @@ fn first_deployment_delays_no_later_batch() {
 }
 
 #[test]
+fn upgrade_delays_no_later_batch_and_a_replaced_deployment_is_not_awaited() {
+    use std::io::{BufRead, BufReader, Write};
+    use std::process::Stdio;
+
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.run_json("epoch schedule --set deployment_delay_slots=7200 --devnet net");
+    devnet.run_json("account allow-deploy player0 --devnet net");
+    devnet.run_json("account set-quota player0 1000000 --devnet net");
+    let code = hex::encode(include_bytes!("../../../../contracts/counter/counter.wasm"));
+    // An empty custom section changes only the module's hash.
+    let sign_deployment = |name_byte: u8| {
+        let request = serde_json::json!({
+            "sender": "player0", "contract": "system", "action": "deploy", "max_cpu_us": 100_000,
+            "args": { "code": format!("{code}000201{name_byte:02x}") },
+        });
+        devnet.sign_requests(&[request]).remove(0)
+    };
+    let mut process = (devnet.create_command("tx send --devnet net"))
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut input = process.stdin.take().unwrap();
+    let mut results = BufReader::new(process.stdout.take().unwrap()).lines();
+    let roll = crate::support::create_request("player0", "roll", serde_json::json!({}));
+    let mut send_line = |line: &serde_json::Value| {
+        writeln!(input, "{line}").unwrap();
+        let path = format!("/v1/transactions/{}", line["id"].as_str().unwrap());
+        crate::support::wait_until("the line is final", || {
+            crate::support::get_json(&devnet.get_url("p0"), &path)
+                .is_ok_and(|result| result["status"] == "final")
+        });
+        assert!(results.next().unwrap().unwrap().contains("executed"));
+    };
+    send_line(&sign_deployment(b'a'));
+    send_line(&sign_deployment(b'b'));
+    send_line(&devnet.sign_requests(&[roll])[0]);
+    drop(input);
+
+    let _replacement = crate::support::Workspace::spawn_process(
+        &mut devnet.create_command("tx send --devnet net"),
+        &sign_deployment(b'c').to_string(),
+    );
+    crate::support::wait_until("the command exits", || {
+        process.try_wait().unwrap().is_some()
+    });
+    assert!(process.wait().unwrap().success());
+}
+
+#[test]
 fn list_argument_becomes_a_map_only_if_no_owed_call_repeats_a_key() {
     let devnet = start_contract_devnet("");
     let game = r#"#[action] pub fn play(key: u8) {
