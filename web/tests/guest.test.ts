@@ -322,6 +322,27 @@ test("removing a key whose backup has failed does not bring back the key that it
   expect([name, other.name]).not.toContain(await getField(page, "Player").innerText());
 });
 
+test("a key whose backup was written late replaces the earlier key that a crash has brought back", async () => {
+  const [{ page }, other] = [await startGuest(), await startGuest()];
+  const readEntries = async (guestPage: Page) => {
+    await clickButton(guestPage, "End session");
+    await getButton(guestPage, "Remove the key").waitFor();
+    return guestPage.evaluate(() => Object.fromEntries(Object.entries<unknown>(localStorage)));
+  };
+  const earlierEntries = await readEntries(page);
+  await reloadWithStorage(page, await readEntries(other.page));
+  await saveKey(page);
+  // The question follows a read of the backup, and so its write.
+  const question = page.waitForEvent("dialog").then((dialog) => dialog.dismiss());
+  await page.getByLabel("Guest name").fill(other.name);
+  await clickButton(page, "I lost my key");
+  await question;
+  await reloadWithStorage(page, earlierEntries);
+  expect(await page.getByRole("button", { name: "Continue as" }).innerText()).toBe(
+    `Continue as ${other.name}`,
+  );
+});
+
 test("the backup does not replace a key that a page of release 0.3.0 has stored", async () => {
   const [{ page }, other] = [await startGuest(), await startGuest()];
   await clickButton(other.page, "End session");

@@ -103,6 +103,7 @@ async function commitGuestFields(
       storeText(getStorageKey(chain, "public-key"), replacedKey ?? undefined);
     if (previousPublicKey) removedKeys.add(previousPublicKey);
     if (previousKey) removedKeys.add(SecretKey.fromHex(previousKey).publicKey);
+    if (backup?.key && !keptBackup) removedKeys.add(SecretKey.fromHex(backup.key).publicKey);
     if (fields.key) removedKeys.delete(SecretKey.fromHex(fields.key).publicKey);
     const removedPublicKeys = [...removedKeys].slice(-MAX_REMOVED_KEY_COUNT);
     store.put({ ...(keptBackup ?? fields), id, removedPublicKeys });
