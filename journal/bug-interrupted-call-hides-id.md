@@ -13,8 +13,8 @@ each batch. A failure to print the result names the id and the status. A signal 
 and a shell loop continues after a command that handles Ctrl-C and exits. `account import` needs no ids, because an
 account cannot be created twice.
 
-**Cost.** 65 bytes of stderr for each line of `tx send`, so a program that pipes its stderr without reading it blocks, in one
-run after 3,273 lines. A `METERCHAIN_LOG` level above `info` hides the ids.
+**Cost.** 65 bytes of stderr for each line of `tx send`, which [blocked on an unread pipe](bug-send-blocks-on-stderr.md)
+and now go only to a file or a terminal. A `METERCHAIN_LOG` level above `info` hides the ids.
 
 **Test.** `interrupted_command_has_logged_the_id_of_its_transaction`,
 `failed_output_reports_the_outcome_of_the_transaction`.

@@ -9,7 +9,8 @@ without a backup, and a crash lost it. Each showed in 2 of 2 runs.
 
 **Fix.** The backup is newer only if it lists the key in `localStorage` as removed, or if that has no key.
 
-**Cost.** None. A replacement's failed write is still not reported, so that key has no backup until it is saved or its recovery ends.
+**Cost.** [A replacement's failed write](bug-replaced-key-without-backup.md) stayed unreported, and
+[a key of release 0.3.0](bug-earlier-release-key-overwrites-backup.md) counted as newer than any backup.
 
 **Test.** "removing a key whose backup has failed does not bring back the key that it replaced" in `guest.test.ts`. The recovered key
 was checked only with the tester's script.

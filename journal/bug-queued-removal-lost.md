@@ -17,8 +17,8 @@ outcome nobody has seen.
 **Failed attempts.** Repeating only the backup's removal still failed in the first trial, because the claim stayed. A
 marker in `sessionStorage` covered reloads (0 of 15 failed), but not a closed tab.
 
-**On a full disk.** A tester saw the same 7 times after a call that had returned during a full disk, once without a crash. The likely
-cause is that a failed removal is not repeated once the disk is free. No fix was attempted for that, and no test uses a full disk.
+**On a full disk.** The page [repeats a failed removal](bug-failed-removal-not-repeated.md). A browser that is killed while the
+disk is still full has written nothing, so it cannot know that the call has returned.
 
 **Test.** `web/tests/tabs.test.ts`, "a collected call is not pending again…" and "known issue: a collected call is
 pending again…".
