@@ -107,6 +107,11 @@ pub async fn verify_chain(
         "--to-height {to_height} exceeds the final height {final_height}"
     );
     ensure!(
+        min_height <= to_height,
+        "the snapshot has height {}, expected one below the last height {to_height}",
+        min_height - 1
+    );
+    ensure!(
         from_height <= to_height,
         "--from-height {from_height} exceeds the last height {to_height}"
     );

@@ -135,7 +135,7 @@ fn apply_blocks(
     inspect_block: impl BlockInspector,
     mut blocks: mpsc::Receiver<anyhow::Result<FinalBlock>>,
 ) -> anyhow::Result<Replay> {
-    let mut entry_count = 0;
+    let (start_height, mut entry_count) = (head.header.height, 0);
     let (mut replay, mut is_certified) = (Replay::default(), true);
     let mut applier = FinalBlockApplier::new(chain.clone(), store, head);
     loop {
@@ -152,6 +152,14 @@ fn apply_blocks(
         let next = blocks
             .blocking_recv()
             .context("the download was cancelled")??;
+        ensure!(
+            start_height == 0
+                || height > start_height
+                || next.block.header.parent_id == head.header.id(),
+            "the snapshot is of block {} at height {height}, but the nodes' next block follows {}; a recovery may have abandoned one of them, so use a snapshot of the nodes' branch",
+            head.header.id(),
+            next.block.header.parent_id
+        );
         inspect_block(chain, &head, &next.block)?;
         applier.apply_block(&next, height + 1 >= *heights.start())?;
         (entry_count, is_certified) = (next.block.entries.len(), next.certificate.is_some());
