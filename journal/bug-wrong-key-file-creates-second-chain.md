@@ -10,7 +10,7 @@ another final block 2 (1 of 1 runs).
 chain was new.
 
 **Fix.** The command reads the key, and requires that it belongs to a producer of the genesis. A copy of the right key
-without its `.chains` file is still accepted if no seed or archive has a block.
+without its `.chains` file was [still accepted](bug-copied-key-creates-second-chain.md).
 
 **Cost.** The key must be installed before the command runs, as the setup guide already has it.
 

@@ -16,8 +16,9 @@ pub enum ChainCommand {
     /// Prepares a producer for the first start of a new chain
     ///
     /// Run it once on each producer of the genesis. Never run it after a disk loss, and never from a
-    /// startup script: a producer with an empty disk catches up from the others by itself. The file
-    /// `KEY_FILE.chains` records the chain, so that the command refuses to create it again.
+    /// startup script: a producer with an empty disk catches up from the others by itself. The files
+    /// `KEY_FILE.chains` and `GENESIS_FILE.chains` record the chain, so that the command refuses to
+    /// create it again.
     Create {
         /// The stopped node's TOML configuration
         #[arg(long, value_name = "FILE")]
@@ -122,7 +123,7 @@ fn authorize_producer(
             let now_us = Clocks::system().wall.now_us();
             directory.resume_chain(epoch, parent_view + compute_resume_gap(now_us))?;
         } else {
-            directory.create_chain(&producer.key_file)?;
+            directory.create_chain(&producer.key_file, &config.genesis_file)?;
         }
         text = format!(
             "{} will vote on chain {chain_id} after block {height}",

@@ -85,7 +85,8 @@ impl Devnet {
             return Ok(());
         }
         let key_file = get_node_directory(&self.directory, &node.name).join(KEY_FILE);
-        DataDirectory::open(&node.data_directory, &self.chain_id())?.create_chain(&key_file)
+        DataDirectory::open(&node.data_directory, &self.chain_id())?
+            .create_chain(&key_file, &self.get_genesis_path())
     }
 
     fn list_names(&self) -> Vec<String> {

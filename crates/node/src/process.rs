@@ -204,7 +204,7 @@ async fn serve_node(
     // Releases up to 0.3.0 recorded no chain, and a producer can join without `chain create`.
     if let Some(producer) = &config.producer
         && node.final_state().header.height > 0
-        && let Err(error) = directory.record_chain(&producer.key_file)
+        && let Err(error) = directory.record_chain(&producer.key_file, &config.genesis_file)
     {
         warn!("{error:#}; add it yourself, so that `meterchain chain create` refuses this chain");
     }

@@ -2,24 +2,26 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, ensure};
 use meterchain_consensus::{
     RECORD_PARTITION, SteadyContext, authorize_voting, is_journal_partition,
     read_journal_certificates, read_voting_record,
 };
+use meterchain_crypto::SecretKey;
 use meterchain_storage::HistoryStore;
 use meterchain_types::{Certificate, FinalBlock};
 
 use crate::data_directory::run_with_storage;
+use crate::files::read_key_file;
 use crate::{DataDirectory, copy_detection};
 
 impl DataDirectory {
     /// Lets the producer with `key_file` vote from genesis on, unless it may already have voted.
     ///
-    /// An emptied directory looks like a new one, so a file beside the key lists the created chains.
-    pub fn create_chain(&self, key_file: &Path) -> anyhow::Result<()> {
+    /// An emptied directory looks like a new one, so files outside it list the created chains.
+    pub fn create_chain(&self, key_file: &Path, genesis_file: &Path) -> anyhow::Result<()> {
         let record =
             self.run_on_runtime(|context| async move { read_voting_record(&context).await })?;
         ensure!(
@@ -27,36 +29,53 @@ impl DataDirectory {
             "{} shows that this producer has already voted on the chain; start it without this command",
             self.get_consensus_path().display()
         );
-        let list_path = get_chain_list_path(key_file)?;
-        let list_file = open_chain_list(&list_path)
-            .with_context(|| format!("cannot record the new chain in {}", list_path.display()))?;
-        let chain_id = self.get_chain_id().to_string();
-        let is_listed = io::read_to_string(&list_file)?.contains(&chain_id);
-        ensure!(
-            !is_listed || (record.is_some() && !copy_detection::is_copy(self.get_path())?),
-            "{} shows that this key has already created chain {chain_id}, and a second one would replace its final blocks; start the producer without this command, or see `meterchain chain resume --help` if the chain has halted",
-            list_path.display()
-        );
+        let lists = self.locate_chain_lists(key_file, genesis_file)?;
+        open_chain_list(&lists[0].path).with_context(|| {
+            format!("cannot record the new chain in {}", lists[0].path.display())
+        })?;
+        let is_repetition = record.is_some() && !copy_detection::is_copy(self.get_path())?;
+        for list in &lists {
+            let path = list.path.display();
+            ensure!(
+                is_repetition
+                    || !(list.has_line()).with_context(|| format!("cannot read {path}"))?,
+                "{path} shows that this key has already created chain {}, and a second one would replace its final blocks; start the producer without this command, or see `meterchain chain resume --help` if the chain has halted",
+                self.get_chain_id()
+            );
+        }
         self.write_voting_record(0, 0)?;
-        self.record_chain(key_file)
+        self.record_chain(key_file, genesis_file)
     }
 
-    /// Adds this chain to the list beside `key_file`, so that [`Self::create_chain`] refuses it.
-    pub(crate) fn record_chain(&self, key_file: &Path) -> anyhow::Result<()> {
-        let (path, chain_id) = (
-            get_chain_list_path(key_file)?,
-            self.get_chain_id().to_string(),
-        );
-        if fs::read_to_string(&path).is_ok_and(|list| list.contains(&chain_id)) {
-            return Ok(());
+    /// Adds this chain to the lists of `key_file`, so that [`Self::create_chain`] refuses it. Only the
+    /// one beside `key_file` must be writable.
+    pub(crate) fn record_chain(&self, key_file: &Path, genesis_file: &Path) -> anyhow::Result<()> {
+        let [key_list, other_lists @ ..] = self.locate_chain_lists(key_file, genesis_file)?;
+        let result = key_list.add_line();
+        for error in other_lists.iter().filter_map(|list| list.add_line().err()) {
+            tracing::info!("{error:#}");
         }
-        let append_id = || {
-            let mut file = open_chain_list(&path)?;
-            writeln!(file, "{chain_id}")?;
-            file.sync_all()?;
-            File::open(path.with_file_name(""))?.sync_all()
+        result
+    }
+
+    /// Returns the lists beside `key_file`, beside its target if it is a symbolic link, and beside
+    /// `genesis_file`. The last one names the public key, so it also covers a copy of `key_file`.
+    fn locate_chain_lists(
+        &self,
+        key_file: &Path,
+        genesis_file: &Path,
+    ) -> anyhow::Result<[ChainList; 3]> {
+        let public_key = SecretKey::from_seed(read_key_file(key_file)?).public_key();
+        let chain_id = self.get_chain_id();
+        let create_list = |path: PathBuf, line| ChainList {
+            path: path.with_added_extension("chains"),
+            line,
         };
-        append_id().with_context(|| format!("cannot add the line {chain_id} to {}", path.display()))
+        Ok([
+            create_list(absolute(key_file)?, chain_id.to_string()),
+            create_list(key_file.canonicalize()?, chain_id.to_string()),
+            create_list(absolute(genesis_file)?, format!("{chain_id} {public_key}")),
+        ])
     }
 
     /// Makes final each candidate in `history` that a certificate in the journal proves. A crash can
@@ -138,8 +157,34 @@ impl DataDirectory {
     }
 }
 
-fn get_chain_list_path(key_file: &Path) -> io::Result<PathBuf> {
-    Ok(std::path::absolute(key_file)?.with_added_extension("chains"))
+/// A file of created chains, and the line that stands for one chain and key in it.
+struct ChainList {
+    path: PathBuf,
+    line: String,
+}
+
+impl ChainList {
+    fn has_line(&self) -> io::Result<bool> {
+        match fs::read_to_string(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            result => Ok(result?.contains(&self.line)),
+        }
+    }
+
+    fn add_line(&self) -> anyhow::Result<()> {
+        let Self { path, line } = self;
+        if self.has_line().unwrap_or(false) {
+            return Ok(());
+        }
+        let append_line = || {
+            let mut file = open_chain_list(path)?;
+            // Producers can share the file, so the line takes one write.
+            file.write_all(format!("{line}\n").as_bytes())?;
+            file.sync_all()?;
+            File::open(path.with_file_name(""))?.sync_all()
+        };
+        append_line().with_context(|| format!("cannot add the line {line} to {}", path.display()))
+    }
 }
 
 fn open_chain_list(path: &Path) -> io::Result<File> {
