@@ -8,7 +8,8 @@ Status: open.
 other debts. Up to version 3 a pending change can undo a revocation, a pause or a deployment, some overflows are charged, and owed calls can
 fill a game's quota. A thief's sponsorship also [outlasts a recovery](bug-sponsorship-outlasts-recovery.md).
 Event ids and history cursors are bare heights until version 4, [because 0.3.0 refuses
-others](bug-long-cursor-fails-in-upgrade.md), so they detect no recovery.
+others](bug-long-cursor-fails-in-upgrade.md), so they detect no recovery. Until then, a new network key also
+[does not exclude a producer of release 0.3.0](bug-mesh-ignores-network-key.md).
 
 **Cause.** These are validity rules of released versions.
 

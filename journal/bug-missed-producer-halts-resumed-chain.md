@@ -14,7 +14,7 @@ although no node of theirs had the block.
 **Fix.** A seed's later branch of an ended epoch also supersedes a producer that has not been ready since its start, unless a
 seed or a producer shares its branch. A producer whose last block is over 10 s old asks its seeds before it joins the mesh. It
 stays outside while it is superseded. Staying outside after a refused network key [was undone](bug-refusing-seed-halts-chain.md).
-[Other cases remain](bug-mesh-ignores-network-key.md).
+[The mesh's check of the network key covers the other cases](bug-mesh-ignores-network-key.md).
 
 **Failed attempt.** The first version stayed outside the mesh but served its blocks. Its first handshake ended before the
 status publisher had subscribed, and no later event woke that task.

@@ -10,7 +10,7 @@ producer had accepted its key. After a common restart, no producer knows another
 
 **Fix.** That rule is undone. Requiring a refusal from every seed would not have helped a single proxied one.
 
-**Cost.** A new network key alone [does not keep a missed producer out](bug-mesh-ignores-network-key.md), as in 0.3.0. The recovery
-procedure moves the consensus ports for that.
+**Cost.** A new network key alone did not keep a missed producer out, as in 0.3.0, until
+[the mesh checked that key](bug-mesh-ignores-network-key.md).
 
 **Test.** `producers_resume_after_an_outage_although_their_only_seed_closes_connections`, which replaces the test of the rule.

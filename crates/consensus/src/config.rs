@@ -7,7 +7,7 @@ use std::sync::Arc;
 use meterchain_crypto::ProducerKeys;
 use meterchain_leader::timing::{CERTIFICATION_TIMEOUT, LEADER_TIMEOUT};
 use meterchain_platform::{Clocks, PeerFilter};
-use meterchain_transport::DatagramSocket;
+use meterchain_transport::{DatagramSocket, NetworkKeys};
 use meterchain_types::{Hash, Name};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,8 @@ pub struct ConsensusConfig {
     pub chain_id: Hash,
     /// This producer's keys.
     pub keys: ProducerKeys,
+    /// A peer must have one of these keys.
+    pub network_keys: NetworkKeys,
     /// The mesh's listening socket.
     pub listen_address: SocketAddr,
     /// The UDP socket at `listen_address`. Without one, distant producers are reached over TCP.

@@ -3,6 +3,7 @@
 mod dial_schedule;
 mod epoch_channel;
 mod inbound_queue;
+mod key_proof;
 mod link_host;
 mod network_config;
 mod timed_handshake;
@@ -27,6 +28,7 @@ use tokio::sync::{Mutex, Notify, watch};
 use self::dial_schedule::{PeerSet, Refusals, schedule_dials};
 pub use self::epoch_channel::{EngineChannel, EpochReceiver, EpochSender};
 use self::inbound_queue::InboundQueue;
+use self::key_proof::KeyCheck;
 use self::link_host::MeshLinkHost;
 pub use self::network_config::MAX_MESSAGE_BYTES;
 use self::network_config::create_network_config;
@@ -91,6 +93,8 @@ impl MeshSender {
 
 /// The first four channels are the engine's, and the other two are the application's.
 const CHANNEL_COUNT: u8 = 6;
+/// The index of [`Mesh::control`], which also carries the proofs of the network keys.
+const CONTROL_INDEX: u8 = 3;
 /// The index of [`Channel::Blocks`], which also carries the links' frames.
 const BLOCKS_INDEX: u8 = 4;
 /// The bytes that may wait in each of the engine's channels, from all peers together.
@@ -212,6 +216,7 @@ pub struct Mesh {
     pub(crate) oracle: lookup::Oracle<PublicKey>,
     pub(crate) status: ConsensusStatus,
     peer_sets: watch::Sender<PeerSet>,
+    key_check: KeyCheck,
     /// Carries the engine's votes.
     pub votes: EngineChannel,
     /// Carries the engine's certificates.
@@ -256,6 +261,7 @@ impl Mesh {
             peer_set.push((key.clone(), addresses.get(name).cloned()));
         }
         self.status.set_peers(&peers);
+        self.key_check.set_peers(&peers, epoch.protocol_version);
         let link_peers = peers.into_iter().map(|(key, name)| {
             let address = config.peer_addresses.get(&name).cloned();
             LinkPeer { key, name, address }
@@ -290,11 +296,14 @@ pub struct StartedMesh {
 pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> StartedMesh {
     let status = ConsensusStatus::new(context.child("clock"), config);
     let refusals = Refusals::default();
+    let local_key = get_private_key(&config.keys).public_key();
+    let key_check = KeyCheck::new(config.network_keys.clone(), local_key.clone());
     let network_config = create_network_config(
         context.child("handshakes"),
         config,
         status.clone(),
         refusals.clone(),
+        key_check.clone(),
     );
     let (mut network, oracle) = lookup::Network::new(context.child("network"), network_config);
     let register_channel = |index: u8| {
@@ -325,6 +334,7 @@ pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> Started
     };
     let channels = Vec::from_iter((0..CHANNEL_COUNT).map(register_channel));
     let host = MeshLinkHost {
+        key_check: key_check.clone(),
         status: status.clone(),
         send_over_tcp: channels[usize::from(BLOCKS_INDEX)].0.clone(),
         queues: channels
@@ -357,7 +367,7 @@ pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> Started
     let (blocks, block_receiver) = take_channel();
     let (transactions, transaction_receiver) = take_channel();
     let (peer_sets, peer_set_receiver) = watch::channel(PeerSet::new());
-    let (dial_oracle, local_key) = (oracle.clone(), get_private_key(&config.keys).public_key());
+    let dial_oracle = oracle.clone();
     context
         .child("dial_schedule")
         .spawn(|clock| schedule_dials(clock, dial_oracle, local_key, refusals, peer_set_receiver));
@@ -370,6 +380,7 @@ pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> Started
             oracle,
             status,
             peer_sets,
+            key_check,
             votes,
             certificates,
             resolver,

@@ -178,6 +178,7 @@ impl Node {
         Some(ConsensusConfig {
             chain_id: self.chain.id(),
             keys: keys.clone(),
+            network_keys: self.resources.network_keys.clone(),
             listen_address: producer.listen_address,
             datagram_socket: self.resources.datagram_socket.clone(),
             peer_addresses: producer.peers.clone(),

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};
 use meterchain_consensus::{Channel, ConsensusConfig, Timeouts, mesh};
 use meterchain_testkit::{derive_producer_keys, parse_name};
+use meterchain_transport::NetworkKeys;
 use meterchain_types::{EpochConfig, Hash};
 
 use crate::Scenario;
@@ -47,6 +48,7 @@ fn is_connection_established(
                 datagram_socket: None,
                 chain_id: Hash::ZERO,
                 keys: derive_producer_keys(&machine.name),
+                network_keys: NetworkKeys::new(&[[7; 32]]),
                 listen_address: Machine::get_address(index, MESH_PORT),
                 peer_addresses,
                 peer_filter: machine.clone(),

@@ -15,6 +15,7 @@ use commonware_runtime::{Clock, Error, IoBuf, IoBufs, Sink, Stream};
 use commonware_stream::cups::{self, Cups};
 use commonware_stream::sake::{self, Sake};
 use commonware_stream::{SakeCups, Upgrader};
+use meterchain_types::Hash;
 use parking_lot::RwLock;
 use rand::CryptoRng;
 
@@ -49,6 +50,8 @@ pub struct NetworkKeys(Arc<RwLock<Vec<NetworkKey>>>);
 pub struct NetworkKey {
     handshake: SakeCups<PrivateKey, ChaCha20Poly1305>,
     public_key: PublicKey,
+    /// The secret of [`NetworkKeys::compute_tags`].
+    tag_secret: Hash,
     is_revoked: Arc<AtomicBool>,
 }
 
@@ -76,6 +79,12 @@ impl NetworkKeys {
     /// Returns the keys in the order in which a dialer tries them: the newest first.
     pub fn list_keys(&self) -> Vec<NetworkKey> {
         self.0.read().clone()
+    }
+
+    /// Returns for each key, the newest first, a digest of `public_key` that only its holders can compute.
+    pub fn compute_tags(&self, public_key: &[u8]) -> Vec<Hash> {
+        let compute_tag = |key: &NetworkKey| Hash::of_parts(&[&key.tag_secret.0, public_key]);
+        self.0.read().iter().map(compute_tag).collect()
     }
 
     /// Secures an accepted socket. A peer that is refused has been sent nothing.
@@ -108,6 +117,7 @@ impl NetworkKey {
         Self {
             public_key: handshake.public_key(),
             handshake,
+            tag_secret: Hash::of_value("meterchain/network-key-tag/v1", seed),
             is_revoked: Arc::default(),
         }
     }

@@ -13,7 +13,7 @@ use meterchain_types::get_block_time_us;
 use serde_json::Value;
 
 use crate::archive_restore::start_node;
-use crate::support::{TestDevnet, WAIT_TIMEOUT, Workspace, get_json, is_ready, wait_until};
+use crate::support::{TestDevnet, Workspace, get_json, is_ready, wait_until};
 
 pub fn copy_files(devnet: &TestDevnet, source: &str, destination: &str) {
     let mut command = Command::new("cp");
@@ -151,11 +151,18 @@ fn chain_is_not_created_or_resumed_over_known_final_blocks() {
     let devnet = TestDevnet::start("--producers 2 --accounts 10");
     let run_chain_command =
         |verb| devnet.run_command(&format!("chain {verb} --config net/nodes/p0/config.toml"));
-    let get_node_path = |name| devnet.get_path("net/nodes/p0").join(name);
+    let remove_chain_lists = || {
+        for path in [
+            "net/nodes/p0/producer.key.chains",
+            "net/genesis.json.chains",
+        ] {
+            std::fs::remove_file(devnet.get_path(path)).unwrap();
+        }
+    };
     // A producer whose chain an earlier release created records it at its start.
     devnet.wait_for_height("p0", 1);
     devnet.run_verb("kill p0");
-    std::fs::remove_file(get_node_path("producer.key.chains")).unwrap();
+    remove_chain_lists();
     devnet.run_verb("up --detach");
     devnet.wait_for_height("p1", 2);
     devnet.wipe_node("p0");
@@ -163,12 +170,12 @@ fn chain_is_not_created_or_resumed_over_known_final_blocks() {
         run_chain_command(verb).expect_failure("a seed knows the final block");
     }
 
-    // No node answers, so only the file beside the key shows that the chain exists.
+    // No node answers, so only the lists of chains show that the chain exists.
     devnet.run_verb("kill p1");
     run_chain_command("create").expect_failure("producer.key.chains");
 
-    // Without that file, the votes of a disk that has lost only its blocks show it.
-    std::fs::remove_file(get_node_path("producer.key.chains")).unwrap();
+    // Without those files, the votes of a disk that has lost only its blocks show it.
+    remove_chain_lists();
     copy_files(
         &devnet,
         "net/nodes/p1/data/consensus",
@@ -446,10 +453,9 @@ fn producers_resume_after_an_outage_although_their_only_seed_closes_connections(
     devnet.wait_for_height("p0", height + 4);
 }
 
-/// A producer that runs through a recovery uses these connections to pass on abandoned certificates.
+/// A producer that runs through a recovery would use these connections to pass on abandoned certificates.
 #[test]
-#[should_panic(expected = "known issue: the mesh admits a producer without the network key")]
-fn known_issue_replaced_network_key_excludes_a_running_producer() {
+fn replaced_network_key_excludes_a_running_producer() {
     let devnet = TestDevnet::start("--producers 2 --accounts 10");
     devnet.run_verb("kill p0");
     copy_files(&devnet, "net/network.key", "p0.key");
@@ -463,14 +469,20 @@ fn known_issue_replaced_network_key_excludes_a_running_producer() {
     wait_for_log(&devnet, "p0", "reloaded the network keys");
     // Each block needs the votes of both producers.
     let max_height = devnet.get_height("p0") + 8;
-    let deadline = Instant::now() + WAIT_TIMEOUT;
+    wait_for_log(&devnet, "p0", "refusing a producer that has proven no key");
+    let deadline = Instant::now() + Duration::from_secs(15);
     while Instant::now() < deadline {
         assert!(
             devnet.get_height("p0") <= max_height,
-            "known issue: the mesh admits a producer without the network key"
+            "the mesh admits a producer without the network key"
         );
         std::thread::sleep(Duration::from_millis(100));
     }
+
+    // Any shared key admits it again.
+    let keys = devnet.read_file("new.key") + &devnet.read_file("net/network.key");
+    devnet.write_file("p0.key", keys);
+    devnet.wait_for_height("p0", max_height + 1);
 }
 
 #[test]
@@ -526,4 +538,41 @@ fn chain_is_not_created_again_with_another_key_file() {
     assert_eq!([missing.exit_code, other.exit_code], [Some(1); 2]);
     missing.expect_failure("missing.key");
     other.expect_failure("is not the key of a producer of the genesis");
+}
+
+#[test]
+fn chain_is_not_created_again_with_a_copy_of_the_key_or_a_link_to_it() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.wait_for_height("p0", 2);
+    devnet.wipe_node("p0");
+    let create_chain = |key_file: &str| {
+        devnet.edit_config("p0", |config| {
+            config.producer.as_mut().unwrap().key_file = devnet.get_path(key_file);
+        });
+        devnet.run_command("chain create --config net/nodes/p0/config.toml")
+    };
+    let key_path = devnet.get_path("net/nodes/p0/producer.key");
+    std::fs::copy(&key_path, devnet.get_path("copy.key")).unwrap();
+    create_chain("copy.key").expect_failure("genesis.json.chains shows");
+
+    // The directory of the genesis can be read-only.
+    std::fs::remove_file(devnet.get_path("net/genesis.json.chains")).unwrap();
+    std::os::unix::fs::symlink(&key_path, devnet.get_path("link.key")).unwrap();
+    create_chain("link.key").expect_failure("producer.key.chains shows");
+}
+
+#[test]
+fn verify_names_a_snapshot_of_an_abandoned_branch_as_the_cause() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.wait_for_height("p0", 2);
+    let snapshot = devnet.run_json("snapshot export --devnet net --output old.snapshot");
+    let height = snapshot["height"].as_u64().unwrap();
+    devnet.wipe_node("p0");
+    devnet.run_json("chain resume --config net/nodes/p0/config.toml --height 0");
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", height + 1);
+    let verify = "verify --devnet net --snapshot old.snapshot";
+    (devnet.run_command(verify)).expect_failure("a recovery may have abandoned");
+    (devnet.run_command(&format!("{verify} --to-height {height}")))
+        .expect_failure(&format!("the snapshot has height {height},"));
 }

@@ -7,11 +7,13 @@ use bytes::Bytes;
 use commonware_cryptography::ed25519::PublicKey;
 use meterchain_transport::LinkHost;
 
+use super::key_proof::KeyCheck;
 use super::{ChannelQueue, TcpSender};
 use crate::ConsensusStatus;
 
 pub(super) struct MeshLinkHost {
     pub status: ConsensusStatus,
+    pub key_check: KeyCheck,
     pub send_over_tcp: TcpSender,
     /// By the index of the channel.
     pub queues: Vec<Weak<ChannelQueue>>,
@@ -28,6 +30,7 @@ impl LinkHost for MeshLinkHost {
             .queues
             .get(usize::from(channel))
             .and_then(Weak::upgrade)
+            && !self.key_check.is_refused(peer)
             && let Some(name) = self.status.accept_message(peer)
         {
             queue.push_message(peer.clone(), name, message.into());

@@ -16,6 +16,7 @@ use meterchain_transport::create_handshake;
 use meterchain_types::Name;
 
 use super::dial_schedule::Refusals;
+use super::key_proof::KeyCheck;
 use super::timed_handshake::TimedHandshake;
 use crate::scheme::get_private_key;
 use crate::{ConsensusConfig, ConsensusError, ConsensusStatus};
@@ -35,6 +36,7 @@ pub(super) fn create_network_config(
     config: &ConsensusConfig,
     status: ConsensusStatus,
     refusals: Refusals,
+    key_check: KeyCheck,
 ) -> lookup::Config<TimedHandshake<SakeCups<PrivateKey, ChaCha20Poly1305>>> {
     lookup::Config {
         handshake: TimedHandshake {
@@ -42,6 +44,7 @@ pub(super) fn create_network_config(
             read_clock: Arc::new(move || clock.current()),
             status,
             refusals,
+            key_check,
         },
         namespace: [b"meterchain/mesh/v1".as_slice(), &config.chain_id.0].concat(),
         listen: config.listen_address,

@@ -1,4 +1,5 @@
-//! Reports the outcome and the duration of each handshake, which takes about one round trip.
+//! Reports the outcome and the duration of each handshake, which takes about one round trip, and
+//! applies the [`KeyCheck`] to its connection.
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -9,6 +10,7 @@ use commonware_stream::Upgrader;
 use rand::CryptoRng;
 
 use super::dial_schedule::Refusals;
+use super::key_proof::{CheckingReceiver, KeyCheck, ProvingSender};
 use crate::ConsensusStatus;
 
 #[derive(Clone)]
@@ -17,6 +19,7 @@ pub(super) struct TimedHandshake<U> {
     pub read_clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
     pub status: ConsensusStatus,
     pub refusals: Refusals,
+    pub key_check: KeyCheck,
 }
 
 impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for TimedHandshake<U> {
@@ -24,8 +27,8 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for TimedHandshake<U> {
 
     type PublicKey = PublicKey;
     type Error = U::Error;
-    type Sender<I: Stream, O: Sink> = U::Sender<I, O>;
-    type Receiver<I: Stream, O: Sink> = U::Receiver<I, O>;
+    type Sender<I: Stream, O: Sink> = ProvingSender<U::Sender<I, O>>;
+    type Receiver<I: Stream, O: Sink> = CheckingReceiver<U::Receiver<I, O>>;
 
     fn public_key(&self) -> PublicKey {
         self.inner.public_key()
@@ -48,9 +51,9 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for TimedHandshake<U> {
         let duration = now.duration_since(start_time).unwrap_or_default();
         match result {
             Ok(_) => self.status.record_handshake(&peer, duration),
-            Err(_) => self.refusals.record_refusal(peer, duration, now),
+            Err(_) => self.refusals.record_refusal(peer.clone(), duration, now),
         }
-        result
+        Ok(self.key_check.wrap_connection(peer, result?))
     }
 
     async fn listen<C, I, O, B, F>(
@@ -71,9 +74,12 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for TimedHandshake<U> {
     {
         let start_time = context.current();
         let listening = (self.inner).listen(context, namespace, max_bytes, bouncer, stream, sink);
-        let connection = listening.await?;
+        let (peer, sender, receiver) = listening.await?;
         let duration = (self.read_clock)().duration_since(start_time);
-        (self.status).record_handshake(&connection.0, duration.unwrap_or_default());
-        Ok(connection)
+        (self.status).record_handshake(&peer, duration.unwrap_or_default());
+        let (sender, receiver) = self
+            .key_check
+            .wrap_connection(peer.clone(), (sender, receiver));
+        Ok((peer, sender, receiver))
     }
 }

@@ -14,6 +14,7 @@ use meterchain_consensus::{
 };
 use meterchain_crypto::{ProducerKeys, verify_certificate};
 use meterchain_platform::{Clocks, PeerFilter, wait_for_disk};
+use meterchain_transport::NetworkKeys;
 use meterchain_types::{Certificate, EpochConfig, Hash, Name, Parameters, Producer, Version};
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -295,6 +296,7 @@ impl Cluster {
             datagram_socket: None,
             chain_id: CHAIN_ID,
             keys: create_keys(key_index),
+            network_keys: NetworkKeys::new(&[[7; 32]]),
             listen_address: self.addresses[index],
             peer_addresses: self
                 .addresses

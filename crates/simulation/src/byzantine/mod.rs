@@ -23,6 +23,7 @@ use meterchain_consensus::control::{Body, ControlMessage, ControlSender, PollRep
 use meterchain_consensus::mesh::{self, EpochSender, StartedMesh};
 use meterchain_consensus::{ConsensusConfig, Timeouts};
 use meterchain_testkit::{create_producer, derive_producer_keys};
+use meterchain_transport::NetworkKeys;
 use meterchain_types::{Block, EpochConfig, Hash, decode};
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -60,6 +61,7 @@ impl ByzantineProducer {
             datagram_socket: None,
             chain_id: checker.lock().chain.id(),
             keys: derive_producer_keys(&machine.name),
+            network_keys: NetworkKeys::new(&[[7; 32]]),
             listen_address: Machine::get_address(machine.index, MESH_PORT),
             peer_addresses: scenario.list_mesh_addresses(0),
             peer_filter: machine.clone(),
