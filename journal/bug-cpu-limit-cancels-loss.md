@@ -23,8 +23,12 @@ the bug, and gave these counts in two runs of 50 flips each. They include draws 
 | Once it has used 4 ms | 3, 1 | 26, 29 |
 | From the draw on (chosen) | 1, 2 | 28, 25 |
 
+A node that has not detected a limit now [waits for 4 ms](bug-request-prolongs-failover.md).
+
 **What remains.** A run with a smaller reservation has no extension in its first 16 ms. A stop can also come before the
 request has left, or last for over 1 s. Extending every view with a draw would make nearly every failover take 1 s.
+On a busy machine at 0.1 cores, a losing path of 80 ms stalled finality for over 4 s, the longest extension. It won 42 of 44 flips
+with that threshold of 4 ms. Without it, it won 9 of 20, 15 of 17, and at 0.06 cores 59 of 59.
 
 **Cost.** Such a run makes its block late instead. A leader that crashes after one is skipped up to a second later.
 

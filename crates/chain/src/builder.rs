@@ -9,7 +9,7 @@ use meterchain_metering::{
     AbandonReason, InputSource, Interruption, Recorder, RecorderConfig, RunCost, RunKind,
     SharedDrawPrefix, TrialLimit, Watchdog,
 };
-use meterchain_platform::{Clocks, DiskPolicy};
+use meterchain_platform::{Clocks, DelayKind, DiskPolicy, report_delay};
 use meterchain_types::{
     Account, Block, BlockContext, BlockEntry, ErrorCode, LocalFault, Name, Outcome, ResourceCost,
     SeedProof, SignedTransaction, TransactionId,
@@ -213,6 +213,7 @@ pub struct BlockBuilder {
     circulated_ids: Arc<BTreeSet<TransactionId>>,
     checked_abis: CheckedAbis,
     entries: Vec<BlockEntry>,
+    has_draw: bool,
     is_full: bool,
 }
 
@@ -253,6 +254,7 @@ impl BlockBuilder {
             recorder_config,
             heavy_actions: HeavyActions::default(),
             entries: Vec::with_capacity(parent.history.latest_id_count),
+            has_draw: false,
             is_full: false,
         })
     }
@@ -358,8 +360,18 @@ impl BlockBuilder {
                 });
                 continue;
             }
-            match executor.execute_transaction(index, &|| false) {
+            // Losing the view during this run would cancel the block's earlier draws.
+            let needs_extension = trial.has_cpu_limit && self.has_draw;
+            let poll_run = || {
+                if needs_extension {
+                    report_delay(DelayKind::LongRun);
+                }
+                false
+            };
+            poll_run();
+            match executor.execute_transaction(index, &poll_run) {
                 Ok(Attempt { result, cost }) => {
+                    self.has_draw |= cost.has_drawn;
                     let error_code =
                         (result.as_ref().ok()).and_then(|output| output.receipt.error_code);
                     let status = match result {

@@ -29,5 +29,5 @@ pub use replayer::{InvalidReceipt, Replayer};
 pub use source::{Checkpoint, CheckpointKind, InputSource, MeterValue, TimeRange, TimeStop};
 pub use watchdog::{
     AbandonReason, Interruption, LAST_RESORT_DELAY_US, MAX_DRAW_OVERRUN_US, MAX_DRAW_WAIT_US,
-    RunCost, RunKind, SupervisedSource, TrialLimit, Watchdog,
+    MIN_REPORTED_DRAW_US, RunCost, RunKind, SupervisedSource, TrialLimit, Watchdog,
 };

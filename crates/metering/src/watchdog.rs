@@ -22,10 +22,14 @@ const INTERPRETED_FUEL_PER_US: u64 = 125;
 /// A run that has drawn and taken longer is not cancelled, since its block has no time for a second.
 const MAX_REPEATED_NS: u64 = 16_000_000;
 /// A run that has drawn and taken longer reports a delay, so that its view can be extended.
-const MIN_REPORTED_DRAW_US: u64 = 16_000;
-/// A run with such a reservation reports it from its draw on, because a CPU limit can stop the process
-/// for longer than its voters wait before the run has used that time.
+pub const MIN_REPORTED_DRAW_US: u64 = 16_000;
+/// With [`TrialLimit::has_cpu_limit`], a run with such a reservation reports it from its draw on, because
+/// the limit can stop the process for longer than its voters wait before the run has used that time.
 const LARGE_RESERVATION_FUEL: u64 = 100_000_000;
+/// Otherwise it reports after this time, because an extension also delays the skip of a failed leader.
+const MIN_REPORTED_LARGE_DRAW_US: u64 = 4_000;
+/// A shorter run has no [`RunCost::stopped_ns`].
+const MIN_STOP_MEASUREMENT_US: u64 = 2_000;
 /// A run that the rules forbid to end with a receipt is abandoned this long after its limit.
 pub const LAST_RESORT_DELAY_US: u64 = 64_000;
 /// The resources that a run uses after its draw raise its limit by up to this much.
@@ -52,6 +56,9 @@ pub struct TrialLimit {
     pub draw_elapsed_us: u64,
     /// Whether the run may wait for the disk before its first draw.
     pub may_wait_for_disk: bool,
+    /// Whether a CPU limit is expected to stop the process during the run. The run then reports a
+    /// delay from its start if its block has a draw, whose outcome can decide how long it takes.
+    pub has_cpu_limit: bool,
 }
 
 impl TrialLimit {
@@ -61,6 +68,7 @@ impl TrialLimit {
         elapsed_us: u64::MAX,
         draw_elapsed_us: u64::MAX,
         may_wait_for_disk: true,
+        has_cpu_limit: false,
     };
 }
 
@@ -100,7 +108,7 @@ pub struct RunCost {
     /// The most of it between two checks, such as in one state access.
     pub longest_wait_ns: u64,
     /// The real time beyond `elapsed_ns` for which a CPU limit or other threads stopped the run. It is
-    /// measured only at the end of a run of over 16 ms.
+    /// measured only at the end of a run of over 2 ms.
     pub stopped_ns: u64,
     /// The disk reads that a run with a [`AbandonReason::PageMiss`] has started.
     pub started_read_count: u64,
@@ -213,6 +221,7 @@ impl Limits {
             // A view's timeouts also count the time for which a CPU limit stops this thread.
             if elapsed_us > MIN_REPORTED_DRAW_US
                 || cost.reserved_fuel >= LARGE_RESERVATION_FUEL
+                    && (self.trial.has_cpu_limit || elapsed_us > MIN_REPORTED_LARGE_DRAW_US)
                 || extra_us > 0 && elapsed_us > self.trial.draw_elapsed_us
             {
                 report_delay(DelayKind::LongRun);
@@ -342,7 +351,7 @@ impl<'a> Watchdog<'a> {
         let mut cost = self.measure_work();
         let run_ns = cost.elapsed_ns.saturating_sub(cost.deferred_ns);
         if let Some((clock, _)) = self.stopwatch
-            && run_ns / 1_000 > MIN_REPORTED_DRAW_US
+            && run_ns / 1_000 > MIN_STOP_MEASUREMENT_US
         {
             let real_ns = clock.monotonic_ns().saturating_sub(self.start_monotonic_ns);
             cost.stopped_ns = real_ns.saturating_sub(run_ns);

@@ -122,6 +122,7 @@ const LIGHT_LIMIT: TrialLimit = TrialLimit {
     elapsed_us: 2_500,
     draw_elapsed_us: 64_000,
     may_wait_for_disk: true,
+    has_cpu_limit: false,
 };
 
 #[test]
@@ -492,7 +493,7 @@ fn long_run_within_its_limit_reports_a_delay_only_after_a_draw() {
         &[Reserve(20_000_000), Draw(1), Loop(100_000)],
         &[Reserve(200_000_000), Draw(1)],
     ];
-    let results = scripts.map(|script| has_reported_delay(&[script]));
+    let results = scripts.map(|script| has_reported_delay(&[script], true));
     assert_eq!(results, [true, true, false, false, false]);
 }
 
@@ -501,7 +502,7 @@ fn long_run_within_its_limit_reports_a_delay_only_after_a_draw() {
 #[test]
 #[should_panic(expected = "known issue: a CPU limit can stop a draw that has no extension")]
 fn known_issue_draw_with_a_smaller_reservation_extends_its_view_before_16_ms() {
-    let has_reported = |fuel| has_reported_delay(&[&[Reserve(fuel), Draw(1), Loop(100_000)]]);
+    let has_reported = |fuel| has_reported_delay(&[&[Reserve(fuel), Draw(1), Loop(100_000)]], true);
     assert!(has_reported(100_000_000));
     assert!(
         has_reported(90_000_000),
@@ -509,25 +510,37 @@ fn known_issue_draw_with_a_smaller_reservation_extends_its_view_before_16_ms() {
     );
 }
 
+/// An extension delays the skip of a failed leader, so a reservation alone must not cause one.
+#[test]
+fn short_draw_with_a_large_reservation_reports_a_delay_only_under_a_cpu_limit() {
+    for (loop_count, has_cpu_limit, expected) in [
+        (30_000, false, false),
+        (30_000, true, true),
+        (500_000, false, true),
+    ] {
+        let script = [Reserve(100_000_000), Draw(1), Loop(loop_count)];
+        let has_reported = has_reported_delay_with_step(&[&script], has_cpu_limit, 200);
+        assert_eq!(has_reported, expected, "{loop_count} {has_cpu_limit}");
+    }
+}
+
 /// The second call can read the draw's result, and run for long only after a loss.
 #[test]
-#[should_panic(expected = "known issue: a long call after its block's draw has no extension")]
-fn known_issue_long_call_after_a_draw_of_its_block_reports_a_delay() {
-    assert!(has_reported_delay(&[&[
-        Reserve(20_000_000),
-        Draw(1),
-        Loop(500_000)
-    ]]));
-    assert!(
-        has_reported_delay(&[&[Reserve(1_000_000), Draw(1)], &[Loop(500_000)]]),
-        "known issue: a long call after its block's draw has no extension"
-    );
+fn call_after_a_draw_of_its_block_reports_a_delay_under_a_cpu_limit() {
+    let (draw, call): (&[Step], &[Step]) = (&[Reserve(1_000_000), Draw(1)], &[Loop(500_000)]);
+    assert!(has_reported_delay(&[draw, call], true));
+    assert!(!has_reported_delay(&[call, draw], true));
+    assert!(!has_reported_delay(&[draw, call], false));
 }
 
 /// Runs `scripts`, which must succeed, in one block on a clock that advances by 1 ms at each reading.
 /// Every reported delay must be a [`DelayKind::LongRun`].
-fn has_reported_delay(scripts: &[&[Step]]) -> bool {
-    let chain = create_chain_with_rules(Rules::LATEST, 1_000);
+fn has_reported_delay(scripts: &[&[Step]], has_cpu_limit: bool) -> bool {
+    has_reported_delay_with_step(scripts, has_cpu_limit, 1_000)
+}
+
+fn has_reported_delay_with_step(scripts: &[&[Step]], has_cpu_limit: bool, step_us: u64) -> bool {
+    let chain = create_chain_with_rules(Rules::LATEST, step_us);
     let has_reported = Rc::new(Cell::new(false));
     let flag = has_reported.clone();
     let calls = Vec::from_iter(
@@ -536,12 +549,16 @@ fn has_reported_delay(scripts: &[&[Step]]) -> bool {
             .map(|script| sign_script(&chain, script, 200_000)),
     );
     let mut builder = chain.start_block();
+    let trial = TrialLimit {
+        has_cpu_limit,
+        ..TrialLimit::NONE
+    };
     let report = observe_disk_waits(
         move |kind| {
             assert_eq!(kind, DelayKind::LongRun);
             flag.set(true);
         },
-        || builder.execute_batch(&calls, TrialLimit::NONE, |_| false),
+        || builder.execute_batch(&calls, trial, |_| false),
     );
     let error_codes =
         Vec::from_iter((report.unwrap().entries.iter()).map(|entry| entry.receipt.error_code));

@@ -323,7 +323,7 @@ fn prompt_beacon_after_the_announced_chunks_restores_the_age_limit() {
     }
 }
 
-/// A player causes such requests with short draws that reserve 100 million fuel.
+/// A player causes such requests with draws that reserve 100 million fuel and run for 4 ms.
 #[test]
 #[should_panic(expected = "known issue: a draw's request delays the skip of a failed leader")]
 fn known_issue_failed_leader_is_skipped_within_its_slot_after_a_request() {

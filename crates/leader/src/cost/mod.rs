@@ -2,6 +2,7 @@
 //! blocks and in those that it has replayed. `docs/internals/mempool.md` explains how it is used.
 
 mod accounts;
+mod cpu_limit;
 mod lane;
 mod slow_draws;
 mod throttle;
@@ -21,6 +22,7 @@ use self::accounts::{Accounts, DECAY_PERIOD};
 pub(crate) use self::accounts::{
     ActionKey, Charge, Forecast, SLOW_RUN_NS, Standing, Trust, get_action_key,
 };
+use self::cpu_limit::CpuLimit;
 pub use self::lane::Lane;
 pub(crate) use self::lane::{
     FUEL_PER_NS, MAX_LIGHT_COST_NS, compute_byte_cost_ns, compute_cost_ns,
@@ -38,6 +40,7 @@ pub struct CostLedger(Arc<RwLock<Costs>>);
 pub struct Costs {
     pub(crate) accounts: Accounts,
     pub(crate) slow_draws: SlowDraws,
+    pub(crate) cpu_limit: CpuLimit,
     throttle: Throttle,
     pub(crate) slot: u64,
     producer_count: u64,
@@ -49,6 +52,7 @@ impl CostLedger {
         Self(Arc::new(RwLock::new(Costs {
             accounts: Accounts::default(),
             slow_draws: SlowDraws::default(),
+            cpu_limit: CpuLimit::default(),
             throttle: Throttle::new(epoch),
             slot: 0,
             producer_count: epoch.producers.len() as u64,
@@ -71,6 +75,7 @@ impl CostLedger {
             costs.accounts.apply_decay();
         }
         costs.slow_draws.apply_block(state);
+        costs.cpu_limit.apply_block();
         costs.throttle.apply_final(block, epoch);
         (costs.slot, costs.producer_count) = (block.header.slot, epoch.producers.len() as u64);
     }
@@ -100,6 +105,7 @@ impl ReplayObserver for CostLedger {
                     entry.receipt.error_code,
                 );
             }
+            (costs.cpu_limit).record_run(&entry.transaction, *run_cost, charge.has_drawn);
             costs.record_run(&entry.transaction, charge);
         }
     }

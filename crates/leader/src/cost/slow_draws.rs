@@ -6,7 +6,7 @@
 use ahash::HashMap;
 use meterchain_chain::records::read_owed_call;
 use meterchain_chain::{ChainState, RunCost};
-use meterchain_metering::{MAX_DRAW_OVERRUN_US, MAX_DRAW_WAIT_US};
+use meterchain_metering::{MAX_DRAW_OVERRUN_US, MAX_DRAW_WAIT_US, MIN_REPORTED_DRAW_US};
 use meterchain_types::{ErrorCode, Name, Transaction, decode};
 
 use super::{ActionKey, get_action_key};
@@ -14,15 +14,25 @@ use crate::timing::SLOT;
 
 const SLOT_NS: u64 = SLOT.as_nanos() as u64;
 /// An action counts as slow for this many blocks after its latest slow draw.
-const SLOW_BLOCK_COUNT: u64 = 256;
+pub(super) const SLOW_BLOCK_COUNT: u64 = 256;
 
 /// The delay that each account has caused. Each final block repays `REPAID_NS` of it.
 #[derive(Default)]
-struct Debts<const REPAID_NS: u64, const MAX_NS: u64>(HashMap<Name, u64>);
+pub(super) struct Debts<const REPAID_NS: u64, const MAX_NS: u64>(HashMap<Name, u64>);
+
+/// One sender can use an eighth of its contract's share.
+pub(super) type SenderDebts = Debts<{ SLOT_NS / 16 }, SLOT_NS>;
+pub(super) type ContractDebts = Debts<{ SLOT_NS / 2 }, { 4 * SLOT_NS }>;
 
 impl<const REPAID_NS: u64, const MAX_NS: u64> Debts<REPAID_NS, MAX_NS> {
     fn add_delay(&mut self, name: Name, delay_ns: u64) {
         *self.0.entry(name).or_default() += delay_ns;
+    }
+
+    /// Like [`Self::add_delay`], for runs that go on while the debt is exceeded.
+    pub fn add_bounded_delay(&mut self, name: Name, delay_ns: u64) {
+        let debt_ns = self.0.entry(name).or_default();
+        *debt_ns = (debt_ns.saturating_add(delay_ns)).min(MAX_NS + MAX_DRAW_WAIT_US * 1_000);
     }
 
     /// Adds a debt that lasts for [`SLOW_BLOCK_COUNT`] blocks, which limits the gain from cancelled draws.
@@ -30,17 +40,17 @@ impl<const REPAID_NS: u64, const MAX_NS: u64> Debts<REPAID_NS, MAX_NS> {
         self.0.insert(name, MAX_NS + SLOW_BLOCK_COUNT * REPAID_NS);
     }
 
-    fn is_exceeded(&self, name: &Name) -> bool {
+    pub fn is_exceeded(&self, name: &Name) -> bool {
         self.0.get(name).is_some_and(|debt_ns| *debt_ns > MAX_NS)
     }
 
-    fn apply_block(&mut self) {
+    pub fn apply_block(&mut self) {
         reduce_values(&mut self.0, REPAID_NS);
     }
 }
 
 /// Subtracts `amount` from each of `values`, and removes those that reach 0.
-fn reduce_values<K>(values: &mut HashMap<K, u64>, amount: u64) {
+pub(super) fn reduce_values<K>(values: &mut HashMap<K, u64>, amount: u64) {
     values.retain(|_, value| {
         *value = value.saturating_sub(amount);
         *value > 0
@@ -51,7 +61,8 @@ fn reduce_values<K>(values: &mut HashMap<K, u64>, amount: u64) {
 fn compute_delay_ns(cost: RunCost) -> u64 {
     let has_slow_disk = cost.waited_ns > MAX_DRAW_OVERRUN_US * 1_000;
     // The lanes' limits count `elapsed_ns`, and leave room for voters at half of the speed.
-    let has_cpu_limit = cost.stopped_ns > cost.elapsed_ns;
+    let has_cpu_limit = cost.stopped_ns > cost.elapsed_ns
+        && cost.elapsed_ns.saturating_sub(cost.deferred_ns) / 1_000 > MIN_REPORTED_DRAW_US;
     let delay_ns = match (has_cpu_limit, has_slow_disk) {
         (true, _) => cost.elapsed_ns + cost.stopped_ns,
         (false, true) => cost.waited_ns,
@@ -71,9 +82,8 @@ pub(crate) struct SlowDraws {
     actions: HashMap<ActionKey, u64>,
     /// The same for a wait of [`MAX_DRAW_WAIT_US`].
     overdue_actions: HashMap<ActionKey, u64>,
-    /// One sender can use an eighth of its contract's share.
-    senders: Debts<{ SLOT_NS / 16 }, SLOT_NS>,
-    contracts: Debts<{ SLOT_NS / 2 }, { 4 * SLOT_NS }>,
+    senders: SenderDebts,
+    contracts: ContractDebts,
 }
 
 fn is_retry(transaction: &Transaction) -> bool {

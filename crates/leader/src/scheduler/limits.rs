@@ -35,6 +35,8 @@ pub(super) struct Reputation {
     /// Its sender, or several senders of its action, have overrun. It gets no grace time.
     pub is_suspect: bool,
     pub trust: Trust,
+    /// See [`TrialLimit::has_cpu_limit`].
+    pub has_cpu_limit: bool,
 }
 
 const _: () = {
@@ -54,6 +56,7 @@ pub(super) const LIGHT_LIMIT: TrialLimit = TrialLimit {
     elapsed_us: MAX_LIGHT_COST_NS / 1_000,
     draw_elapsed_us: DRAW_GRACE_TIME.as_micros() as u64,
     may_wait_for_disk: false,
+    has_cpu_limit: false,
 };
 
 fn compute_heavy_time(time_until_seal: Duration) -> Duration {
@@ -85,6 +88,7 @@ pub(super) fn compute_heavy_limit(
                 true => u64::MAX,
                 false => time.as_micros() as u64,
             },
+            has_cpu_limit: reputation.has_cpu_limit,
             ..TrialLimit::NONE
         });
     }
@@ -97,5 +101,6 @@ pub(super) fn compute_heavy_limit(
         elapsed_us: time.as_micros() as u64,
         draw_elapsed_us: draw_time.as_micros() as u64,
         may_wait_for_disk: true,
+        has_cpu_limit: reputation.has_cpu_limit,
     })
 }

@@ -139,6 +139,7 @@ pub struct Scheduler {
     heavy_fuel: u64,
     /// The time for which runs that have drawn waited for the disk.
     draw_wait_time: Duration,
+    has_draw: bool,
     is_awaiting_parent: bool,
     /// Whether this block had a final parent while every heavy run could get unlimited time.
     has_started_early: bool,
@@ -213,6 +214,7 @@ impl Scheduler {
             is_out_of_fuel: false,
             heavy_fuel: 0,
             draw_wait_time: Duration::ZERO,
+            has_draw: false,
             is_awaiting_parent: false,
             has_started_early: false,
         }
@@ -458,7 +460,10 @@ impl Scheduler {
                     || is_too_large(&item.candidate)
             })?;
             let transaction = &item.candidate.transaction;
-            if is_too_large(&item.candidate) || costs.slow_draws.is_postponed(transaction) {
+            if is_too_large(&item.candidate)
+                || costs.slow_draws.is_postponed(transaction)
+                || self.has_draw && costs.cpu_limit.is_postponed(transaction)
+            {
                 continue;
             }
             let forecast = costs.accounts.get_forecast(transaction);
@@ -480,6 +485,7 @@ impl Scheduler {
                         is_suspect: forecast.standing == Standing::Suspect,
                         trust: costs
                             .get_trust(&item.candidate.transaction, !self.has_started_early),
+                        has_cpu_limit: costs.cpu_limit.is_detected(),
                     },
                     max_read_count: u64::MAX,
                     start_share: room.used_share,
@@ -520,7 +526,9 @@ impl Scheduler {
             (Queue::Uncharged, RunStatus::Abandoned(_)) => self.uncharged_trial_ns += cost_ns,
             _ => self.used_ns[batch.share as usize] += cost_ns,
         }
+        (costs.cpu_limit).record_run(transaction, run.report.cost, run.report.cost.has_drawn);
         if run.report.cost.has_drawn {
+            self.has_draw = true;
             self.draw_wait_time += Duration::from_nanos(run.report.cost.waited_ns);
             costs
                 .slow_draws

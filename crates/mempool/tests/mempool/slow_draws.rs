@@ -1,12 +1,14 @@
 //! Draws that wait long for the disk stand, and take a limited share of the chain's time.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use meterchain_chain::{ReplayObserver, RunCost};
 use meterchain_mempool::MempoolConfig;
-use meterchain_platform::CpuClock;
+use meterchain_platform::{CpuClock, observe_disk_waits};
 use meterchain_types::{CallId, ErrorCode, SystemAction};
 
 use crate::fixture::*;
@@ -110,6 +112,8 @@ fn repeated_hangs_of_single_reads_suspend_no_action() {
 struct LimitedCpuClock {
     reading_count: AtomicU64,
     factor: u64,
+    /// The reading at which that time passes.
+    stop_index: u64,
 }
 
 impl CpuClock for LimitedCpuClock {
@@ -118,11 +122,14 @@ impl CpuClock for LimitedCpuClock {
     }
 
     fn monotonic_ns(&self) -> u64 {
-        u64::from(self.reading_count.load(Ordering::Relaxed) > 10) * 31_000_000 * self.factor
+        u64::from(self.reading_count.load(Ordering::Relaxed) > self.stop_index)
+            * 31_000_000
+            * self.factor
     }
 
     fn work_ns(&self) -> u64 {
-        u64::from(self.reading_count.fetch_add(1, Ordering::Relaxed) >= 10) * 31_000_000
+        u64::from(self.reading_count.fetch_add(1, Ordering::Relaxed) >= self.stop_index)
+            * 31_000_000
     }
 }
 
@@ -137,6 +144,7 @@ fn repeated_long_draws_postpone_their_sender_only_under_a_cpu_limit() {
             node.clocks.cpu = Arc::new(LimitedCpuClock {
                 reading_count: 0.into(),
                 factor,
+                stop_index: 10,
             });
             node.produce_block().entries.len()
         });
@@ -158,6 +166,92 @@ fn repeated_long_draws_of_a_replay_postpone_their_sender() {
         (node.mempool.get_cost_ledger()).record_runs(&block.entries, &[cost]);
         block.entries.is_empty()
     }));
+}
+
+/// Makes `node` replay a call of `heavy` by `player`, which runs for 20 ms and is stopped for `stopped_ms`.
+fn record_stopped_replay(node: &mut TestNode, player: usize, stopped_ms: u64) {
+    let calls = node.sign_unlimited([player], "heavy");
+    let block = node.finalize_block(node.build_block(&node.final_state, 1, &calls));
+    let cost = RunCost {
+        elapsed_ns: 20_000_000,
+        stopped_ns: stopped_ms * 1_000_000,
+        ..RunCost::default()
+    };
+    (node.mempool.get_cost_ledger()).record_runs(&block.entries, &[cost]);
+}
+
+#[test]
+fn heavy_run_after_a_draw_reports_a_delay_once_a_run_has_been_stopped() {
+    for (stopped_ms, first_action, second_action, expected) in [
+        (100, "small_draw", "heavy", true),
+        (25, "small_draw", "heavy", false),
+        (100, "play", "heavy", false),
+        (100, "small_draw", "play", false),
+    ] {
+        let mut node = TestNode::new(MempoolConfig::default(), 6_000);
+        record_stopped_replay(&mut node, 0, stopped_ms);
+        submit_pending(&node, &node.sign_unlimited([1], first_action));
+        let second_calls = node.sign_unlimited([2], second_action);
+        node.arrival_ms = 440;
+        let has_reported = Rc::new(Cell::new(false));
+        let flag = has_reported.clone();
+        let (block, _) = observe_disk_waits(
+            move |_| flag.set(true),
+            || node.produce_block_with(&second_calls),
+        );
+        assert_eq!(
+            (block.entries.len(), has_reported.get()),
+            (2, expected),
+            "{stopped_ms} {first_action} {second_action}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the run that reveals a CPU limit has no extension")]
+fn known_issue_first_stopped_run_after_a_draw_reports_a_delay() {
+    let mut node = TestNode::new(MempoolConfig::default(), 6_000);
+    submit_pending(&node, &node.sign_unlimited([1], "small_draw"));
+    let calls = node.sign_unlimited([2], "heavy");
+    node.arrival_ms = 440;
+    node.clocks.cpu = Arc::new(LimitedCpuClock {
+        reading_count: 0.into(),
+        factor: 10,
+        stop_index: 400,
+    });
+    let has_reported = Rc::new(Cell::new(false));
+    let flag = has_reported.clone();
+    let (block, turn) =
+        observe_disk_waits(move |_| flag.set(true), || node.produce_block_with(&calls));
+    assert_eq!(block.entries.len(), 2);
+    assert!(
+        turn.runs.last().unwrap().cost.stopped_ns > 0,
+        "{:?}",
+        turn.runs
+    );
+    assert!(
+        has_reported.get(),
+        "known issue: the run that reveals a CPU limit has no extension"
+    );
+}
+
+#[test]
+fn stopped_runs_postpone_only_their_senders_heavy_runs_after_a_draw() {
+    for (first_action, player, expected_count) in
+        [("small_draw", 0, 1), ("small_draw", 2, 2), ("play", 0, 2)]
+    {
+        let mut node = TestNode::new(MempoolConfig::default(), 6_000);
+        record_stopped_replay(&mut node, 0, 1_000);
+        submit_pending(&node, &node.sign_unlimited([1], first_action));
+        node.arrival_ms = 440;
+        let (block, _) = node.produce_block_with(&node.sign_unlimited([player], "heavy"));
+        assert_eq!(
+            block.entries.len(),
+            expected_count,
+            "{first_action} {player}"
+        );
+        assert_eq!(node.count_expired(&[]), 0);
+    }
 }
 
 /// `play` draws, and then calls `trap` of the contract that its arguments name.
