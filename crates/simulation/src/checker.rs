@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use crate::scenario::MAX_COMMON_CLOCK_OFFSET_MS;
 
 /// Only the calls of `Fault::LargeReceipt` have receipts of this size.
-pub(crate) const LARGE_RECEIPT_BYTES: usize = 4_000;
+pub(crate) const LARGE_RECEIPT_BYTES: usize = 1_900;
 
 /// A quorum includes a producer whose clock is at most the common offset ahead. It votes up to
 /// 100 ms early, and as a leader it may date a block one slot after such a parent.

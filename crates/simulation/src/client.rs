@@ -89,7 +89,11 @@ impl TransactionGenerator {
     pub fn generate_large_receipt(&mut self, byte_count: usize, slot: u64) -> SignedTransaction {
         let call = (
             "emitter",
-            "emit",
+            if byte_count < 4_000 {
+                "emit_small"
+            } else {
+                "emit"
+            },
             vec![0; byte_count.div_ceil(4_000)],
             200_000,
         );

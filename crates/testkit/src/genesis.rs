@@ -108,6 +108,7 @@ pub fn add_empty_contracts(genesis: &mut Genesis, count: usize) {
 }
 
 /// Adds the contract `emitter`, whose `emit` draws and then emits 4,000 bytes for each byte of its arguments.
+/// Its `emit_small` draws and then emits 1,900 bytes.
 pub fn add_emitter_contract(genesis: &mut Genesis) {
     let text = r#"(module
         (import "meterchain" "read_args" (func $read_args (param i32 i32) (result i32)))
@@ -116,6 +117,10 @@ pub fn add_emitter_contract(genesis: &mut Genesis) {
         (import "meterchain" "emit_event" (func $emit_event (param i32 i32 i32 i32)))
         (memory 1)
         (data (i32.const 0) "lost")
+        (func (export "emit_small")
+            (call $reserve_fuel (i64.const 400000))
+            (call $draw_random (i32.const 8) (i32.const 8))
+            (call $emit_event (i32.const 0) (i32.const 4) (i32.const 8) (i32.const 1900)))
         (func (export "emit") (local $count i32)
             (local.set $count (call $read_args (i32.const 0) (i32.const 0)))
             (call $reserve_fuel (i64.const 10000000))

@@ -22,6 +22,10 @@ use crate::wire::{BlockMessage, Chunk, ChunkSigner, FlowMessage, Round, encode_m
 const ORDINARY_RECEIPT_BYTES: usize = 2 << 10;
 /// The copies of a smaller excess do not delay a beacon beyond its age limit at 10 Mbit/s.
 const MIN_ANNOUNCED_EXCESS_BYTES: usize = (16 << 10) - ORDINARY_RECEIPT_BYTES;
+/// Entries after a draw are a *burst* beyond this multiple of the usual block's size.
+const BURST_FACTOR: u64 = 2;
+/// The copies of a smaller burst do not delay a beacon beyond its age limit at 50 Mbit/s.
+const MIN_ANNOUNCED_BURST_BYTES: u64 = 96 << 10;
 /// The time in which every connection writes an announcement. Without it, the copy of the chunk for one
 /// peer precedes the announcement for another on this node's link.
 const ANNOUNCEMENT_TIME: Duration = Duration::from_millis(10);
@@ -59,6 +63,8 @@ struct OutgoingChunk {
     has_large_entry: bool,
     /// The excess of its receipts if that can depend on a draw, so that it must not cost the view.
     excess_bytes: usize,
+    /// Whether its entries can depend on a draw, and complete [`MIN_ANNOUNCED_BURST_BYTES`] of a burst.
+    is_burst: bool,
     receipt_lengths: Vec<usize>,
 }
 
@@ -74,6 +80,8 @@ pub(crate) struct StreamSender {
     has_draw: bool,
     /// The sum of [`OutgoingChunk::excess_bytes`] since the last announcement.
     unannounced_bytes: usize,
+    /// The bytes of entries after a draw that remain until the next [`OutgoingChunk::is_burst`].
+    remaining_burst_bytes: u64,
     withheld_chunks: Option<Vec<OutgoingChunk>>,
 }
 
@@ -86,6 +94,7 @@ impl StreamSender {
         network: Network,
         feedback: StreamFeedback,
     ) -> Self {
+        let usual_bytes = (feedback.capacity.lock().pacing).compute_usual_block_bytes();
         Self {
             round,
             signer,
@@ -96,6 +105,7 @@ impl StreamSender {
             entry_count: 0,
             has_draw: false,
             unannounced_bytes: 0,
+            remaining_burst_bytes: BURST_FACTOR * usual_bytes + MIN_ANNOUNCED_BURST_BYTES,
             withheld_chunks: Some(Vec::new()),
         }
     }
@@ -133,12 +143,14 @@ impl StreamSender {
             true => sum_excess_bytes(&entries.receipt_lengths),
             false => 0,
         };
+        let is_burst = self.has_draw && self.count_burst_bytes(entries.bytes.len() as u64);
         let chunk = OutgoingChunk {
             chunk: (self.signer).sign_encoded(entries.bytes, self.mesh.keys.signing_key()),
             entry_count: self.entry_count,
             has_large_entry: entries.has_large_transaction
                 || max_receipt_bytes.max(excess_bytes) > MAX_UNFRAGMENTED_TRANSACTION_BYTES,
             excess_bytes,
+            is_burst,
             receipt_lengths: entries.receipt_lengths,
         };
         match &mut self.withheld_chunks {
@@ -147,17 +159,26 @@ impl StreamSender {
         }
     }
 
+    /// Counts a chunk that follows a draw, and returns its [`OutgoingChunk::is_burst`]. Transactions
+    /// count too, because the draw can decide whether they are rejected and left out of the block.
+    fn count_burst_bytes(&mut self, byte_count: u64) -> bool {
+        let remaining_bytes = self.remaining_burst_bytes.checked_sub(byte_count);
+        self.remaining_burst_bytes = remaining_bytes.unwrap_or(MIN_ANNOUNCED_BURST_BYTES);
+        remaining_bytes.is_none()
+    }
+
     async fn send_chunk(&mut self, outgoing: OutgoingChunk) {
         let OutgoingChunk {
             chunk,
             entry_count,
             has_large_entry,
             excess_bytes,
+            is_burst,
             receipt_lengths,
         } = outgoing;
         let (Round { epoch, view }, index) = (self.round, chunk.index);
         let (mesh, peers) = (&self.mesh, &self.peers);
-        if self.unannounced_bytes + excess_bytes < MIN_ANNOUNCED_EXCESS_BYTES {
+        if !is_burst && self.unannounced_bytes + excess_bytes < MIN_ANNOUNCED_EXCESS_BYTES {
             self.unannounced_bytes += excess_bytes;
         } else {
             let byte_count = std::mem::take(&mut self.unannounced_bytes) + chunk.entries.len();

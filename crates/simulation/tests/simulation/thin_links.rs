@@ -105,6 +105,11 @@ fn batch_of_smaller_receipts_keeps_its_draws_on_a_thin_link() {
 }
 
 #[test]
+fn burst_of_ordinary_receipts_keeps_its_draws_at_50_mbit() {
+    assert_eq!(count_repeated_draws(4, 50_000, 300, 1_900), 0);
+}
+
+#[test]
 #[should_panic(expected = "known issue: a receipt outlasts the longest extension")]
 fn known_issue_large_receipt_keeps_its_draw_at_1_mbit() {
     if count_repeated_draws(4, 1_000, 1, 20_000) == 0 {
