@@ -33,10 +33,8 @@ pub(crate) fn create_chain_status(
         certificate: network.get_highest_certificate(),
         has_recent_block,
         // The other producers would adopt a certificate that a recovery has abandoned meanwhile.
-        // A clock that is behind the last block does not show that block's age.
-        is_mesh_deferred: start_time_us.abs_diff(block_time_us) > OLD_BLOCK_AGE_US
-            && local_status.header.height > 0
-            && local_status.epoch.producers.len() > 1,
+        // A recent block is no exception, because a machine can restore the clock of its shutdown.
+        is_mesh_deferred: local_status.header.height > 0 && local_status.epoch.producers.len() > 1,
         ..ChainStatus::default()
     }
 }
