@@ -24,7 +24,7 @@ extend the view by 16 µs for each byte, also if they have not entered it yet. A
 
 **What remains.** A view lasts at most 4 s. In the simulator, 248 KB were drawn again among four producers at 1 Mbit/s, and
 once among seven at 5 Mbit/s. Voters of release 0.3.0 drop the announcement. Receipts of
-[up to 2 KiB](bug-ordinary-events-prolong-failover.md) are never announced, however many there are.
+[up to 2 KiB](bug-ordinary-events-prolong-failover.md) are announced only [in a burst](bug-burst-of-entries-cancels-loss.md).
 
 **Cost.** The block is late instead, by about 0.3 s at 10 Mbit/s. A leader that fails between an announcement and its chunk is skipped up to 4 s later.
 
