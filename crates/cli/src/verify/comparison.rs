@@ -12,6 +12,8 @@ use crate::options::Network;
 const NODE_CONCURRENCY: usize = 64;
 const HEADERS_PER_STEP: usize = 10_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// After a snapshot, a node links its archive only once the current pack of 128 blocks is complete.
+const ARCHIVE_LINK_TIMEOUT: Duration = Duration::from_secs(70);
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
@@ -136,7 +138,17 @@ impl NodeComparison {
     ) -> Result<Verdict, ClientError> {
         let last_height = expected[expected.len() - 1].height;
         let status = wait_for_height(node, last_height, deadline).await?;
-        let verdict = self.compare_stored_headers(node, expected).await;
+        let verdict = loop {
+            self.compared_count = 0;
+            match self.compare_stored_headers(node, expected).await {
+                Err(error)
+                    if error.code() == Some("archive_unavailable")
+                        && !status.has_diverged
+                        && Instant::now() < deadline + ARCHIVE_LINK_TIMEOUT => {}
+                verdict => break verdict,
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        };
         if status.has_diverged && self.divergent_height.is_none() {
             let is_compared = verdict.is_ok() && status.final_height <= last_height;
             self.divergent_height = is_compared.then_some(status.final_height + 1);

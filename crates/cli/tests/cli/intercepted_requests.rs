@@ -6,7 +6,7 @@ use axum::body::{Bytes, to_bytes};
 use axum::extract::Request;
 use axum::http::{StatusCode, request};
 use axum::response::{IntoResponse, Response};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::sync::oneshot;
 
 use crate::support::{Completion, RUNTIME, Workspace};
@@ -17,6 +17,8 @@ pub enum Reply {
     Json(Value),
     /// A proxy's response without a body.
     Status(u16),
+    /// A node's 503 response with this error code.
+    Unavailable(&'static str),
 }
 
 /// Runs `arguments` with a `--url` at which `select_reply` gets each request's path and query.
@@ -65,6 +67,11 @@ pub fn intercept_requests(
                 Reply::Forward(url) => RUNTIME.block_on(forward_request(&url, parts, body)),
                 Reply::Json(value) => axum::Json(value).into_response(),
                 Reply::Status(status) => StatusCode::from_u16(status).unwrap().into_response(),
+                Reply::Unavailable(code) => {
+                    let error = json!({ "code": code, "message": code, "retryable": true });
+                    let body = axum::Json(json!({ "error": error }));
+                    (StatusCode::SERVICE_UNAVAILABLE, body).into_response()
+                }
             }));
         }
         command.join().unwrap()

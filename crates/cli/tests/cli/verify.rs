@@ -3,6 +3,7 @@ use meterchain_client::NodeClient;
 use meterchain_types::{Block, FinalBlock, Hash, decode, encode};
 use serde_json::{Value, json};
 
+use crate::intercepted_requests::{Reply, run_intercepted};
 use crate::support::{RUNTIME, TestDevnet, create_request};
 
 /// Serves the responses of the node at `url` after `modify` has seen their path and body.
@@ -159,4 +160,20 @@ fn node_without_a_replayed_block_matches_only_on_the_same_branch() {
         }
     })
     .expect_failure("no matching node has its block");
+}
+
+#[test]
+fn verify_waits_for_a_node_that_has_not_linked_its_archive() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.wait_for_height("p0", 3);
+    let mut refusals = 0..3;
+    let verify = "verify --genesis net/genesis.json --from-height 2 --to-height 3";
+    run_intercepted(&devnet, verify, |path| {
+        match path == "/v1/blocks?from_height=2&limit=2" && refusals.next().is_some() {
+            true => Reply::Unavailable("archive_unavailable"),
+            false => Reply::Forward(devnet.get_url("p0")),
+        }
+    })
+    .expect_success();
+    assert!(refusals.is_empty());
 }
