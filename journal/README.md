@@ -133,6 +133,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 ## Open bugs
 
 - [accepted-calls-expire-in-overload](bug-accepted-calls-expire-in-overload.md): Under overload, the pool accepts calls that expire before a block has room for them.
+- [burst-of-entries-cancels-loss](bug-burst-of-entries-cancels-loss.md): A burst of small receipts or of large calls cancels a loss on links of 100 Mbit/s.
 - [call-sent-without-backup](bug-call-sent-without-backup.md): A call is sent without a backup in a browser that denies IndexedDB.
 - [cleared-guest-key-returns](bug-cleared-guest-key-returns.md): A guest's key returns after `localStorage.clear()`.
 - [clocks-without-agreed-time](bug-clocks-without-agreed-time.md): More than `f` clocks that are behind from their start slow the chain, or stall its launch.
@@ -153,7 +154,6 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [long-call-cancels-earlier-loss](bug-long-call-cancels-earlier-loss.md): Under a CPU limit, a long call without a draw cancels the loss before it.
 - [long-keys-raise-charges](bug-long-keys-raise-charges.md): One player's long keys raise the charge for another's key.
 - [long-thin-links-keep-backlog](bug-long-thin-links-keep-backlog.md): On links that are both thin and long, the backlog after a halt costs further views.
-- [mesh-ignores-network-key](bug-mesh-ignores-network-key.md): A producer that runs through a recovery can halt the resumed chain, even with a new network key.
 - [mistyped-player-key](bug-mistyped-player-key.md): About one in 16 mistyped players' keys is accepted.
 - [producer-ends-drawn-run](bug-producer-ends-drawn-run.md): A dishonest producer can end any run as `time_exceeded` after its draw.
 - [queued-removal-lost](bug-queued-removal-lost.md): A collected call is reported again if the browser crashes before the removal is recorded.
@@ -234,6 +234,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [config-check-skips-api-settings](bug-config-check-skips-api-settings.md): `config check` accepted API settings with which the node does not start.
 - [conflicting-node-serves-blocks](bug-conflicting-node-serves-blocks.md): A node that knew of another branch kept serving its own blocks.
 - [consensus-port-panic](bug-consensus-port-panic.md): A node panicked if its consensus port was in use for a moment.
+- [copied-key-creates-second-chain](bug-copied-key-creates-second-chain.md): `chain create` with a copy of the key, or a link to it, started a second chain.
 - [copy-without-stamp-counts-as-intact](bug-copy-without-stamp-counts-as-intact.md): A copied data directory counted as intact if its stamp was missing or unreadable.
 - [corrupt-page-stays-ready](bug-corrupt-page-stays-ready.md): A node that met a corrupt state page in a request stayed ready.
 - [corrupt-voting-record-becomes-valid](bug-corrupt-voting-record-becomes-valid.md): A corrupt voting record was rewritten as a valid one.
@@ -266,6 +267,8 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [duplicate-causes-retryable-error](bug-duplicate-causes-retryable-error.md): A second tab got an error that invited it to repeat the first tab's call.
 - [duplicate-key-joins-mesh](bug-duplicate-key-joins-mesh.md): A second node with a producer's key took the connections of restarted peers.
 - [duration-overflow-charged](bug-duration-overflow-charged.md): Some overflows of `Duration` were charged.
+- [earlier-release-key-overwrites-backup](bug-earlier-release-key-overwrites-backup.md): A key of release 0.3.0 that a crash brought back could overwrite a later guest's backup.
+- [emptied-producers-flood-polls](bug-emptied-producers-flood-polls.md): Emptied producers flood each other with polls while they catch up.
 - [empty-journal-section-drops-votes](bug-empty-journal-section-drops-votes.md): A crash at the start of a journal section let the next commit prune votes that were never copied.
 - [empty-node-adopts-abandoned-branch](bug-empty-node-adopts-abandoned-branch.md): An empty or restored node installed an abandoned snapshot although its seeds were live.
 - [empty-producer-never-joins](bug-empty-producer-never-joins.md): After a recovery from a snapshot, an empty producer never caught up.
@@ -282,6 +285,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [extension-stalls-chain](bug-extension-stalls-chain.md): One player could stop finality for 12 s with rows that only the leader had cached.
 - [failed-import-restarts-at-once](bug-failed-import-restarts-at-once.md): A writer whose import kept failing restarted every 23 s.
 - [failed-lookup-withholds-results](bug-failed-lookup-withholds-results.md): One failed lookup withheld the results of a connection's other transactions.
+- [failed-removal-not-repeated](bug-failed-removal-not-repeated.md): A call that returned on a full disk was reported again to the next identical one.
 - [failed-sync-breaks-restore](bug-failed-sync-breaks-restore.md): A failed sync during a restore from the archive left a directory that never opened.
 - [failover-test-faults-unused-node](bug-failover-test-faults-unused-node.md): The TypeScript failover test sometimes drained a node that its client did not use.
 - [feed-blocks-its-socket](bug-feed-blocks-its-socket.md): A socket sent nothing while one of its feeds waited for a block.
@@ -359,6 +363,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [lost-range-includes-stored-blocks](bug-lost-range-includes-stored-blocks.md): The error for a lost block named stored blocks as lost.
 - [map-argument-breaks-owed-call](bug-map-argument-breaks-owed-call.md): `contract deploy` accepted a map argument that an owed call cannot fill.
 - [market-feed-reads-one-page](bug-market-feed-reads-one-page.md): The marketplace's feed omitted events after a short page.
+- [mesh-ignores-network-key](bug-mesh-ignores-network-key.md): A producer that ran through a recovery halted the resumed chain, even with a new network key.
 - [missed-follower-halts-producers](bug-missed-follower-halts-producers.md): While a follower that missed a recovery ran, one producer's restart stopped every producer.
 - [missed-producer-halts-resumed-chain](bug-missed-producer-halts-resumed-chain.md): A producer that missed a recovery halted the resumed chain when it started.
 - [missed-slot-reconnects-clients](bug-missed-slot-reconnects-clients.md): One missed slot made the TypeScript clients that waited for a block reconnect.
@@ -426,6 +431,8 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [repeated-deployment-unchecked](bug-repeated-deployment-unchecked.md): A repeated `tx submit` of a deployment neither waited nor checked.
 - [repeated-pause-undoes-resumption](bug-repeated-pause-undoes-resumption.md): A pause that was signed during a pause undid the resumption.
 - [repeated-post-pays-twice](bug-repeated-post-pays-twice.md): One call paid twice when the browser repeated its POST.
+- [replaced-deployment-fails-send](bug-replaced-deployment-fails-send.md): `tx send` failed if its deployment was replaced before the input ended.
+- [replaced-key-without-backup](bug-replaced-key-without-backup.md): A key that replaced another on a full disk had no backup, and the page showed no error.
 - [resend-withholds-batch](bug-resend-withholds-batch.md): One resent transaction made a late follower refuse a whole batch.
 - [resends-reach-one-dead-leader](bug-resends-reach-one-dead-leader.md): A delayed producer sent every resend to the same dead leader.
 - [resent-line-reported-unexecuted](bug-resent-line-reported-unexecuted.md): A repeated `tx send` reported "did not execute" for a payment that then executed.
@@ -451,8 +458,10 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [rust-socket-send-deadlock](bug-rust-socket-send-deadlock.md): The Rust client's socket deadlocked on a send.
 - [s3-needs-clock-and-restart](bug-s3-needs-clock-and-restart.md): A wrong clock or a replaced S3 key made the archive unavailable.
 - [s3-requests-not-retried](bug-s3-requests-not-retried.md): Occasional S3 errors kept every large snapshot out of the archive.
+- [saved-clock-skips-seed-check](bug-saved-clock-skips-seed-check.md): A producer whose clock restarted at its shutdown time did not ask its seeds.
 - [saved-height-skips-new-branch](bug-saved-height-skips-new-branch.md): A service that resumed a subscription from a saved height skipped a recovery's blocks.
 - [saved-position-waits-on-halted-chain](bug-saved-position-waits-on-halted-chain.md): With `after`, a subscription to a past range waited silently on a halted chain.
+- [scan-refuses-key-outside-prefix](bug-scan-refuses-key-outside-prefix.md): `scanRows` failed with a message about a cursor if `after` was outside `prefix`.
 - [search-ignores-dropped-deployments](bug-search-ignores-dropped-deployments.md): After 1,024 deployments, searches by topic silently omitted older events.
 - [search-ignores-removed-topic](bug-search-ignores-removed-topic.md): After a topic was removed, totals and exports omitted events and succeeded.
 - [second-chain-create](bug-second-chain-create.md): `chain create` on emptied producers replaced final blocks.
@@ -463,9 +472,11 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [secret-as-path-is-printed](bug-secret-as-path-is-printed.md): A secret key in place of its file's path was printed.
 - [secret-in-usage-error](bug-secret-in-usage-error.md): A usage error repeated a secret key.
 - [seed-dropped](bug-seed-dropped.md): A seed that once led to the node itself was never dialled again.
+- [send-blocks-on-stderr](bug-send-blocks-on-stderr.md): `tx send` blocked if its caller read only stdout.
 - [sent-deployment-returns-early](bug-sent-deployment-returns-early.md): `tx send` returned before a first or forced deployment was active.
 - [sent-deployment-unchecked](bug-sent-deployment-unchecked.md): `tx send` made none of a deployment's checks.
 - [session-renewal-fails-in-second-tab](bug-session-renewal-fails-in-second-tab.md): `createSession` failed in one of two tabs that renewed a stored key together.
+- [setup-refuses-last-producers](bug-setup-refuses-last-producers.md): The set-up steps fail on the last producers.
 - [shallow-vacancy-stays-unknown](bug-shallow-vacancy-stays-unknown.md): A deep follower could take minutes to learn of a shallower vacancy.
 - [sign-out-fails-grant](bug-sign-out-fails-grant.md): A player's sign-out made a prepared grant fail on the chain.
 - [sign-pipe-exits-during-restart](bug-sign-pipe-exits-during-restart.md): `tx sign` exited if a ban arrived while its node restarted.
@@ -544,9 +555,12 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [upgrade-changes-return-value](bug-upgrade-changes-return-value.md): `contract deploy` accepted a changed return type.
 - [upgrade-check-skips-hex-rows](bug-upgrade-check-skips-hex-rows.md): The upgrade check skipped rows without a JSON form.
 - [upgrade-check-skips-undeclared](bug-upgrade-check-skips-undeclared.md): A version that did not declare a table or an event hid a new index or a removed topic.
+- [upgrade-expires-later-lines](bug-upgrade-expires-later-lines.md): `tx send` let later lines expire while it waited for an upgrade or a repeated deployment.
 - [upgrade-step-omits-earlier-lines](bug-upgrade-step-omits-earlier-lines.md): The upgrade step for `tx sign` did not cover two batches of 0.3.0.
 - [upgrade-without-abi](bug-upgrade-without-abi.md): A module without an ABI skipped every upgrade check.
+- [verify-blames-block-for-snapshot](bug-verify-blames-block-for-snapshot.md): `verify --snapshot` blamed a valid block for a snapshot of another branch.
 - [verify-fails-after-recovery](bug-verify-fails-after-recovery.md): `verify` could not check a chain that had resumed from a snapshot.
+- [verify-fails-before-archive-link](bug-verify-fails-before-archive-link.md): `verify` calls healthy nodes unreachable for a minute after a recovery.
 - [verify-matches-uncompared-node](bug-verify-matches-uncompared-node.md): `verify` reported `match` for a node of which it compared no block.
 - [verify-passes-diverged-node](bug-verify-passes-diverged-node.md): `verify` passed a node that had stopped on a divergence.
 - [voters-lack-code-after-restart](bug-voters-lack-code-after-restart.md): After a rolling restart, a player cancelled losses by costing leaders their views.
