@@ -106,7 +106,7 @@ fn batch_of_smaller_receipts_keeps_its_draws_on_a_thin_link() {
 
 #[test]
 fn burst_of_ordinary_receipts_keeps_its_draws_at_50_mbit() {
-    assert_eq!(count_repeated_draws(4, 50_000, 300, 1_900), 0);
+    assert_eq!(count_repeated_draws(4, 50_000, 600, 1_900), 0);
 }
 
 #[test]
