@@ -14,6 +14,9 @@ reply, so two emptied producers exchanged requests without end, and each retry s
 **Fix.** Only the retry timer asks a peer that has answered `DiskLost`. No other message of the control channel is answered with a request.
 On an idle chain with 21 emptied producers, each uses 8% of a core, against 23% before, 20% on 0.3.0 and 3% for a producer that votes (one run each).
 
+The unchanged audit then got through all of its faults on 27a820d, on the same 32 Intel cores. `wipe_disks` took 22 s instead of 64, so the
+chain was shorter, and the 21 producers replayed its 1,262 blocks in 102 s. That is one run, and a slower machine can still miss the limit.
+
 **Cost.** A peer that has regained its vote is asked up to 50 ms later.
 
 **Test.** `lost_disks::emptied_producers_poll_each_other_only_at_the_retry_interval`, which counted 21,203 requests without the fix and allows 1,440.
