@@ -2,7 +2,7 @@
 
 import { type Account, type ChainInfo, SecretKey, type Signer } from "@meterchain/client";
 
-import { IndexedStore } from "../../../sdk/typescript/src/indexed-store.js";
+import { IndexedStore, WRITE_RETRY_INTERVAL_MS } from "../../../sdk/typescript/src/indexed-store.js";
 import { BASE_URL, client } from "../common/client.js";
 import { loadOptionalAccount } from "./accounts.js";
 import { CONTRACT_NAME, replaceSession, type Session } from "./session.js";
@@ -117,8 +117,13 @@ function setGuestState(chain: ChainInfo, state: GuestState | undefined): void {
   void commitGuestFields(chain, { ...readGuestFields(chain), state }, { keepsOtherKey: true });
 }
 
-export function removeGuest(chain: ChainInfo): void {
-  void commitGuestFields(chain, {}, { keepsOtherKey: true });
+/** Resolves once the removal is on disk, or another key is stored. Calls `onFailure` after each failed write. */
+export async function removeGuest(chain: ChainInfo, onFailure: () => void): Promise<void> {
+  while ((await commitGuestFields(chain, {}, { keepsOtherKey: true })) === false) {
+    onFailure();
+    await new Promise((resolve) => setTimeout(resolve, WRITE_RETRY_INTERVAL_MS));
+    if (readGuestFields(chain).key) return;
+  }
 }
 
 /**

@@ -1,5 +1,5 @@
 import type { ChainInfo } from "@meterchain/client";
-import { useCallback } from "preact/hooks";
+import { useCallback, useState } from "preact/hooks";
 
 import { client } from "../common/client.js";
 import { ErrorAlert } from "../common/components.js";
@@ -22,6 +22,8 @@ import type { Session } from "./session.js";
 import { useTask } from "./task.js";
 
 const RECOVERY_REFRESH_INTERVAL_MS = 1_000;
+const PENDING_REMOVAL_MESSAGE =
+  "The key is not removed yet. Free some disk space, and keep this page open until this message disappears.";
 
 interface SignUpProps {
   chain: ChainInfo;
@@ -33,6 +35,7 @@ export function SignUpPanel({ chain, onSignIn }: SignUpProps) {
   const hasService = useQuery(detectSignUpService).data;
   const { account, state } = useGuest(chain);
   const { isRunning, error, runTask } = useTask();
+  const [isRemovalPending, setIsRemovalPending] = useState(false);
   const loadRecovery = useCallback(async () => {
     const guest = account && isRecovering(state) && readGuest(chain);
     if (!guest) return undefined;
@@ -49,9 +52,11 @@ export function SignUpPanel({ chain, onSignIn }: SignUpProps) {
   function removeAccount(name: string) {
     const question = `Without a saved key, you lose ${name} and its items. Remove its key from this device?`;
     // Another tab may have stored another account's key.
-    if (confirm(question) && (readGuest(chain)?.account ?? name) === name) removeGuest(chain);
+    if (confirm(question) && (readGuest(chain)?.account ?? name) === name)
+      void removeGuest(chain, () => setIsRemovalPending(true)).then(() => setIsRemovalPending(false));
   }
-  if (!account && !hasService) return null;
+  const removalAlert = <ErrorAlert error={isRemovalPending ? PENDING_REMOVAL_MESSAGE : undefined} />;
+  if (!account && !hasService) return removalAlert;
   return (
     <section class="panel offer sign-in rare">
       {account && recoveryKey ? (
@@ -75,6 +80,7 @@ export function SignUpPanel({ chain, onSignIn }: SignUpProps) {
           <button onClick={() => removeAccount(account)}>Remove the key</button>
         </div>
       )}
+      {removalAlert}
       {!(error instanceof PendingRecoveryError) && <ErrorAlert error={describeSignInError(error, chain)} />}
     </section>
   );
