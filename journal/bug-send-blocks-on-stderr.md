@@ -10,7 +10,7 @@
 result, on SIGHUP, SIGINT, SIGTERM or a failure of stdout. A thread takes the signal with `sigwait` and raises it again, so the
 exit status and an ignored signal are as in 0.3.0. All 6,000 payments then executed.
 
-**Cost.** After SIGKILL, a pipe has no ids. A full pipe delays the exit after a signal by 2 s.
+**Cost.** After SIGKILL, a pipe has only [the first ids](bug-interrupted-pipeline-hides-ids.md). A full pipe delays the exit after a signal by 2 s.
 
-**Test.** `tx_send_writes_no_id_to_a_stderr_pipe_if_it_prints_the_results` and
+**Test.** `tx_send_writes_no_large_batch_to_a_stderr_pipe_if_it_prints_the_results` and
 `tx_send_writes_pending_ids_to_a_stderr_pipe_and_ends_by_the_signal`.

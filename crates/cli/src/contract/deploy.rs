@@ -4,7 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use meterchain_client::{Client, ContractInfo, DEFAULT_LIFETIME_SLOTS, TransactionResult};
+use meterchain_client::{
+    ChainInfo, Client, ContractInfo, DEFAULT_LIFETIME_SLOTS, TransactionResult,
+};
 use meterchain_crypto::{derive_devnet_key, sign_transaction};
 use meterchain_types::{AccountKey, Hash, Name, SLOT_DURATION_US, SystemAction, decimal};
 use serde::Deserialize;
@@ -205,7 +207,8 @@ async fn wait_until_active(
         receipt_height.is_some_and(|height| deployed.height >= height)
             && (deployed.versions.last()).is_some_and(|latest| latest.code_hash != code_hash)
     };
-    let delay_slots = client.get_chain().await?.parameters.deployment_delay_slots;
+    let chain: ChainInfo = (client.request_with_retries(|node| node.get_json("/v1/chain"))).await?;
+    let delay_slots = chain.parameters.deployment_delay_slots;
     let delay = Duration::from_micros(delay_slots.saturating_mul(SLOT_DURATION_US));
     tracing::info!("waiting {delay:?} until the code of {contract} is active");
     let poll_contract = async {

@@ -1,9 +1,11 @@
 //! Logs the ids that `tx send` has sent, because in a pipe from `tx sign` nothing else shows them.
 //!
 //! A file or a terminal gets them before the request, which covers SIGKILL. A pipe blocks once it is
-//! full, and its reader may ignore it, so it gets only the ids whose results will not be printed.
+//! full, and its reader may ignore it, so beyond [`PIPE_BUDGET_BYTES`] it gets only the ids whose
+//! results will not be printed.
 
 use std::io::stderr;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::Duration;
 
@@ -13,6 +15,13 @@ use rustix::fs::{FileType, fstat};
 
 /// A full stderr delays the exit after a signal by this long.
 const LOG_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A quarter of a Linux pipe's capacity. Ctrl-C also ends a reader such as `tee`, which loses later writes.
+const PIPE_BUDGET_BYTES: usize = 16 << 10;
+/// Exceeds the length of a log line without its ids.
+const LINE_OVERHEAD_BYTES: usize = 128;
+
+static LOGGED_BYTE_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 /// The first line number and the ids of each batch without printed results, if stderr is a pipe.
 static PENDING_BATCHES: Mutex<Vec<Batch>> = Mutex::new(Vec::new());
@@ -48,11 +57,13 @@ fn log_batches(batches: &[Batch]) {
 /// Precedes the request for `transactions`.
 pub fn record_batch(first_line_number: u64, transactions: &[SignedTransaction]) {
     let ids = Vec::from_iter(transactions.iter().map(|signed| signed.id()));
-    if is_stderr_piped() {
+    let text = format_ids(&ids);
+    let byte_count = LOGGED_BYTE_COUNT.load(Ordering::Relaxed) + text.len() + LINE_OVERHEAD_BYTES;
+    if is_stderr_piped() && byte_count > PIPE_BUDGET_BYTES {
         lock_batches().push((first_line_number, ids));
     } else {
-        let ids = format_ids(&ids);
-        tracing::info!("sending the lines from {first_line_number} on as {ids}");
+        LOGGED_BYTE_COUNT.store(byte_count, Ordering::Relaxed);
+        tracing::info!("sending the lines from {first_line_number} on as {text}");
     }
 }
 

@@ -1,12 +1,15 @@
 //! `meterchain tx send`.
 
+use std::time::Duration;
+
 use anyhow::{Context, anyhow, bail, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use meterchain_client::{MAX_BATCH_SIZE, TransactionResult, TransactionStatus};
+use meterchain_client::{ClientError, MAX_BATCH_SIZE, TransactionResult, TransactionStatus};
 use meterchain_types::{SignedTransaction, SystemAction, decode};
 use serde::Deserialize;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::error::Elapsed;
 
 use super::json_lines::{LineReader, LineWriter};
 use super::pending_ids;
@@ -15,6 +18,10 @@ use crate::options::Network;
 use crate::output::Output;
 use crate::preflight::check_call;
 use crate::submit::Call;
+
+/// Limits the waits for a deployment that start after the last batch. Earlier ones are unlimited.
+const MAX_FINAL_ATTEMPTS: u32 = 3;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Deserialize)]
 struct SignedLine {
@@ -119,7 +126,7 @@ async fn send_batches(
         let read_batch = move || (reader.read_batch::<SignedLine>(MAX_BATCH_SIZE), reader);
         let lines;
         (lines, reader) = tokio::task::spawn_blocking(read_batch).await?;
-        // `wait_for_deployments` closes the channel if it fails, and reports the error.
+        // `wait_for_deployments` closes the channel if a check rejects a deployment, and reports that.
         let Some(lines) = lines.filter(|_| !executed_deployments.is_closed()) else {
             return Ok(());
         };
@@ -171,21 +178,44 @@ async fn send_batches(
     }
 }
 
+/// Returns before the end of `deployments`, which stops later batches, only if a check rejects one.
 async fn wait_for_deployments(
     network: &Network,
     mut deployments: UnboundedReceiver<ExecutedDeployment>,
     is_forced: bool,
 ) -> anyhow::Result<()> {
+    let mut first_result = Ok(());
     while let Some(ExecutedDeployment {
         line_number,
         call,
         receipt_height,
     }) = deployments.recv().await
     {
-        (finish_deployment_unless_replaced(network, &call, is_forced, receipt_height).await)
-            .with_context(|| {
-                format!("only the lines that have a result were sent: line {line_number}")
-            })?;
+        let mut final_attempt_count = 0;
+        let result = loop {
+            final_attempt_count += u32::from(deployments.is_closed());
+            match finish_deployment_unless_replaced(network, &call, is_forced, receipt_height).await
+            {
+                Err(error) if is_transient(&error) && final_attempt_count < MAX_FINAL_ATTEMPTS => {
+                    tokio::time::sleep(RETRY_DELAY).await
+                }
+                result => break result,
+            }
+        };
+        let is_rejected = (result.as_ref())
+            .is_err_and(|error| !error.is::<ClientError>() && !error.is::<Elapsed>());
+        let result = result.with_context(|| {
+            format!("only the lines that have a result were sent: line {line_number}")
+        });
+        if is_rejected || result.as_ref().is_err_and(is_transient) {
+            // A transient error gets here only after the last batch.
+            return result;
+        }
+        first_result = first_result.and(result);
     }
-    Ok(())
+    first_result
+}
+
+fn is_transient(error: &anyhow::Error) -> bool {
+    error.is::<Elapsed>() || error.downcast_ref().is_some_and(ClientError::is_transient)
 }

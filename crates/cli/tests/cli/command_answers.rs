@@ -348,11 +348,14 @@ fn spawn_with_pipes(devnet: &TestDevnet, command: &mut Command) -> Child {
         .unwrap()
 }
 
+/// The ids of this many lines exceed what `tx send` logs to a pipe before a request.
+const LARGE_BATCH_SIZE: usize = 300;
+
 #[test]
-fn tx_send_writes_no_id_to_a_stderr_pipe_if_it_prints_the_results() {
+fn tx_send_writes_no_large_batch_to_a_stderr_pipe_if_it_prints_the_results() {
     let devnet = TestDevnet::start("--producers 1 --accounts 1");
     let line = &devnet.sign_requests(&[create_request("player0", "roll", json!({}))])[0];
-    devnet.write_file("lines", line.to_string());
+    devnet.write_file("lines", format!("{line}\n").repeat(LARGE_BATCH_SIZE));
     for arguments in ["tx send --devnet net", "tx send --devnet net --json"] {
         let child = spawn_with_pipes(&devnet, &mut devnet.create_command(arguments));
         let output = child.wait_with_output().unwrap();
@@ -373,19 +376,29 @@ fn tx_send_writes_no_id_to_a_stderr_pipe_if_it_prints_the_results() {
 
 #[test]
 fn tx_send_writes_pending_ids_to_a_stderr_pipe_and_ends_by_the_signal() {
+    expect_id_in_stderr_pipe(LARGE_BATCH_SIZE, Signal::TERM);
+}
+
+#[test]
+fn tx_send_writes_a_small_batch_to_a_stderr_pipe_before_the_request() {
+    expect_id_in_stderr_pipe(1, Signal::KILL);
+}
+
+/// Sends `signal` to `tx send` during its request for `line_count` lines.
+fn expect_id_in_stderr_pipe(line_count: usize, signal: Signal) {
     let devnet = TestDevnet::start("--producers 1 --accounts 1");
     let line = &devnet.sign_requests(&[create_request("player0", "roll", json!({}))])[0];
-    devnet.write_file("lines", line.to_string());
+    devnet.write_file("lines", format!("{line}\n").repeat(line_count));
     let ((submission_sender, submission), (exit_sender, exit)) =
         (mpsc::channel(), mpsc::channel::<()>());
     let devnet = &devnet;
     let run_until_submission = move |arguments: &str| {
         let child = spawn_with_pipes(devnet, &mut devnet.create_command(arguments));
         submission.recv_timeout(Duration::from_secs(180)).unwrap();
-        kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+        kill_process(Pid::from_child(&child), signal).unwrap();
         let output = child.wait_with_output().unwrap();
         drop(exit_sender);
-        assert_eq!(output.status.signal(), Some(Signal::TERM.as_raw()));
+        assert_eq!(output.status.signal(), Some(signal.as_raw()));
         Completion {
             exit_code: output.status.code(),
             stdout: String::from_utf8(output.stdout).unwrap(),

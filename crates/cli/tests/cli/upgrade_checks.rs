@@ -599,6 +599,60 @@ fn upgrade_delays_no_later_batch_and_a_replaced_deployment_is_not_awaited() {
     assert!(process.wait().unwrap().success());
 }
 
+/// Runs `tx send` with a deployment and `roll_count` copies of a call. `inject_fault` can answer each
+/// request that follows the first submission.
+fn send_deployment_with_faults(
+    roll_count: usize,
+    mut inject_fault: impl FnMut(&str) -> Option<Reply>,
+) -> Completion {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.run_json("account allow-deploy player0 --devnet net");
+    devnet.run_json("account set-quota player0 1000000 --devnet net");
+    let code = hex::encode(include_bytes!("../../../../contracts/counter/counter.wasm"));
+    let lines = devnet.sign_requests(&[
+        serde_json::json!({
+            "sender": "player0", "contract": "system", "action": "deploy", "max_cpu_us": 100_000,
+            "args": { "code": code },
+        }),
+        crate::support::create_request("player0", "roll", serde_json::json!({})),
+    ]);
+    let input = format!("{}\n", lines[0]) + &format!("{}\n", lines[1]).repeat(roll_count);
+    let (url, mut is_submitted) = (devnet.get_url("p0"), false);
+    crate::intercepted_requests::intercept_requests(
+        "tx send",
+        |arguments| devnet.run_with_input(arguments, &input),
+        |path| {
+            is_submitted |= path.starts_with("/v1/transactions?");
+            (is_submitted.then(|| inject_fault(path)).flatten())
+                .unwrap_or_else(|| Reply::Forward(url.clone()))
+        },
+    )
+}
+
+#[test]
+fn tx_send_repeats_the_wait_for_a_deployment_after_an_outage() {
+    // Each wait starts with a request for the chain. The first one fails, and so does the first wait.
+    let mut chain_request_count = 0;
+    send_deployment_with_faults(0, |path| {
+        chain_request_count += u32::from(path == "/v1/chain");
+        let is_failed = match path {
+            "/v1/chain" => chain_request_count == 1,
+            _ => path.starts_with("/v1/contracts/") && chain_request_count < 3,
+        };
+        is_failed.then_some(Reply::Status(502))
+    })
+    .expect_success();
+}
+
+#[test]
+fn failed_wait_for_a_deployment_stops_no_later_batch() {
+    let completion = send_deployment_with_faults(3_000, |path| {
+        (path == "/v1/chain").then_some(Reply::Json(serde_json::json!({})))
+    })
+    .expect_failure("unexpected response");
+    assert_eq!(completion.parse_json_lines().len(), 3_001);
+}
+
 #[test]
 fn list_argument_becomes_a_map_only_if_no_owed_call_repeats_a_key() {
     let devnet = start_contract_devnet("");
