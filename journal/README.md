@@ -287,6 +287,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [failed-lookup-withholds-results](bug-failed-lookup-withholds-results.md): One failed lookup withheld the results of a connection's other transactions.
 - [failed-removal-not-repeated](bug-failed-removal-not-repeated.md): A call that returned on a full disk was reported again to the next identical one.
 - [failed-sync-breaks-restore](bug-failed-sync-breaks-restore.md): A failed sync during a restore from the archive left a directory that never opened.
+- [failed-wait-drops-later-lines](bug-failed-wait-drops-later-lines.md): A passing fault in the wait for a deployment made `tx send` drop the rest of its input.
 - [failover-test-faults-unused-node](bug-failover-test-faults-unused-node.md): The TypeScript failover test sometimes drained a node that its client did not use.
 - [feed-blocks-its-socket](bug-feed-blocks-its-socket.md): A socket sent nothing while one of its feeds waited for a block.
 - [feed-skips-recovered-blocks](bug-feed-skips-recovered-blocks.md): A feed that was resumed after a recovery silently skipped the new branch's blocks.
@@ -333,6 +334,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [indexed-table-alias](bug-indexed-table-alias.md): `deploy` did not check the indexes of a table whose type had a path or an alias.
 - [interrupted-backup-leaves-file](bug-interrupted-backup-leaves-file.md): Each interrupted backup left a hidden file.
 - [interrupted-call-hides-id](bug-interrupted-call-hides-id.md): An interrupted command never showed the id of its transaction.
+- [interrupted-pipeline-hides-ids](bug-interrupted-pipeline-hides-ids.md): Ctrl-C on `tx send 2>&1 | tee LOG` left no id in the log.
 - [invalid-calls-stay-in-pool](bug-invalid-calls-stay-in-pool.md): Calls whose key was no longer valid kept their space and their pending bills until they expired.
 - [ipv6-addresses-bypass-api-limits](bug-ipv6-addresses-bypass-api-limits.md): Each IPv6 address of one host had its own share of the API's limits.
 - [json-omits-stale](bug-json-omits-stale.md): Four commands omitted `"stale": true` from their JSON.
@@ -340,6 +342,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [key-change-repeated-after-reload](bug-key-change-repeated-after-reload.md): A change of keys that was repeated after a reload ran twice, or was reported as refused.
 - [key-change-repeated-by-second-tab](bug-key-change-repeated-by-second-tab.md): A second tab repeated a change of keys that was undecided when its call began.
 - [key-reload-ends-after-panic](bug-key-reload-ends-after-panic.md): A panic ended the reloading of network keys.
+- [key-removed-on-full-disk-returns](bug-key-removed-on-full-disk-returns.md): "Remove the key" on a full disk showed no error, and a crash brought the key back.
 - [lagging-follower-closes-sockets](bug-lagging-follower-closes-sockets.md): After one pause, a busy follower kept closing all of its sockets.
 - [lagging-writer-needs-restart](bug-lagging-writer-needs-restart.md): A writer with some blocks stayed behind its pruned peers until someone restarted it.
 - [large-overflow-expires](bug-large-overflow-expires.md): Under a flood of small rejections, a large overflow got no receipt.
@@ -462,6 +465,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [saved-height-skips-new-branch](bug-saved-height-skips-new-branch.md): A service that resumed a subscription from a saved height skipped a recovery's blocks.
 - [saved-position-waits-on-halted-chain](bug-saved-position-waits-on-halted-chain.md): With `after`, a subscription to a past range waited silently on a halted chain.
 - [scan-refuses-key-outside-prefix](bug-scan-refuses-key-outside-prefix.md): `scanRows` failed with a message about a cursor if `after` was outside `prefix`.
+- [schedule-ignores-network-key](bug-schedule-ignores-network-key.md): `epoch schedule` accepts new producers that the mesh refuses.
 - [search-ignores-dropped-deployments](bug-search-ignores-dropped-deployments.md): After 1,024 deployments, searches by topic silently omitted older events.
 - [search-ignores-removed-topic](bug-search-ignores-removed-topic.md): After a topic was removed, totals and exports omitted events and succeeded.
 - [second-chain-create](bug-second-chain-create.md): `chain create` on emptied producers replaced final blocks.

@@ -119,3 +119,8 @@ A model that wrote none of these changes read the tests that `5ca9c93`, `b5152ee
 The deleted test also showed that an excluded producer joins the mesh without a restart once the reason has ended. That path remains for a
 producer that a seed's branch has superseded, and the tests of `lost_disks` do not reach it. At `264115a`, the
 [known issue's](bug-mesh-ignores-network-key.md) test covers a producer that keeps running, but not one that starts with a refused key.
+
+## The mesh's check of the network key
+
+A tester who did not write fc7b8a6 read its two changed tests. `chain_is_not_created_or_resumed_over_known_final_blocks` is as strict as
+before. `replaced_network_key_excludes_a_running_producer` watched the halt for 15 s instead of 180 s, which was restored.

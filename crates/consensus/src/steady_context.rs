@@ -124,7 +124,7 @@ impl<E: Clock> Network for SteadyContext<E> {
     /// The mesh panics on a failure, and a child process or an outbound connection can hold the port
     /// for a moment.
     async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
-        let reply = (self.layer.probe_reply)
+        let reply = (self.layer.probe_reply.clone())
             .and_then(|(address, reply)| (address == socket).then_some(reply));
         for _ in 0..MAX_BIND_ATTEMPTS {
             let error = match bind_listener(socket) {

@@ -62,7 +62,7 @@ pub struct NodeStatus {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ReachablePeers {
     /// The producer key that answers at each address that accepts connections, by the peer's name. It is
-    /// null for another program, and for a release up to 0.3.0.
+    /// null for another program, and for a release up to 0.3.0. A peer without a shared network key is absent.
     #[schema(value_type = BTreeMap<String, Option<String>>)]
     pub keys: BTreeMap<String, Option<PublicKey>>,
 }

@@ -13,7 +13,7 @@ use meterchain_consensus::SteadyContext;
 use meterchain_crypto::ProducerKeys;
 use meterchain_platform::{AllowAllPeers, Clocks, PeerFilter, WorkerPool};
 use meterchain_storage::snapshot::TrustAnchor;
-use meterchain_transport::bind_datagram_socket;
+use meterchain_transport::{ProbeReply, bind_datagram_socket};
 use meterchain_types::{Block, FinalBlock, LocalFault};
 use tokio::net::TcpListener;
 use tracing::{info, warn};
@@ -167,8 +167,15 @@ async fn serve_node(
     let resources = open_resources(&config, directory, thread_count, summary.genesis.is_devnet)?;
     let (history, clocks) = (resources.history.clone(), resources.clocks.clone());
     let (state_store, producer_key) = (resources.state_store.clone(), resources.get_producer_key());
+    let network_keys = resources.network_keys.clone();
     let context = match config.producer.as_ref().zip(producer_key) {
-        Some((producer, key)) => context.with_probe_reply(producer.listen_address, key.0),
+        Some((producer, key)) => {
+            let reply = ProbeReply {
+                producer_key: key.0,
+                network_keys: network_keys.clone(),
+            };
+            context.with_probe_reply(producer.listen_address, reply)
+        }
         None => context,
     };
     if state_store.load_checkpoint()?.is_none() {
@@ -180,10 +187,7 @@ async fn serve_node(
         chain_id,
         epoch: genesis.create_epoch_config(),
     };
-    let (keys, peer_filter) = (
-        resources.network_keys.clone(),
-        resources.peer_filter.clone(),
-    );
+    let (keys, peer_filter) = (network_keys.clone(), resources.peer_filter.clone());
     let repairer = archive::PackRepairer {
         context: context.child("pack_repair"),
         runtime: tokio::runtime::Handle::current(),
@@ -211,7 +215,8 @@ async fn serve_node(
 
     let (metrics, refusal_metrics) = (node.metrics.clone(), node.metrics.clone());
     let (snapshots, turn_metrics) = (node.snapshots.clone(), node.metrics.clone());
-    let reachable_peers = config.producer.as_ref().map(start_peer_probes);
+    let reachable_peers =
+        (config.producer.as_ref()).map(|producer| start_peer_probes(producer, &network_keys));
     let services = Services {
         read_snapshot: Arc::new(move |query| Box::pin(snapshots.clone().answer_query(query))),
         chain: node.chain.clone(),

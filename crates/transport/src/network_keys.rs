@@ -81,9 +81,9 @@ impl NetworkKeys {
         self.0.read().clone()
     }
 
-    /// Returns for each key, the newest first, a digest of `public_key` that only its holders can compute.
-    pub fn compute_tags(&self, public_key: &[u8]) -> Vec<Hash> {
-        let compute_tag = |key: &NetworkKey| Hash::of_parts(&[&key.tag_secret.0, public_key]);
+    /// Returns for each key, the newest first, a digest of `message` that only its holders can compute.
+    pub fn compute_tags(&self, message: &[u8]) -> Vec<Hash> {
+        let compute_tag = |key: &NetworkKey| Hash::of_parts(&[&key.tag_secret.0, message]);
         self.0.read().iter().map(compute_tag).collect()
     }
 

@@ -5,11 +5,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use commonware_runtime::{Error, IoBufs, Listener, Sink, Stream};
+use meterchain_types::Hash;
 use socket2::SockRef;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
+
+use crate::NetworkKeys;
 
 /// With an MTU near 64 KiB, a receive window can shrink below one segment. Linux then sends nothing
 /// for as long as packets keep arriving from the other side (`journal/backlog-order.md`).
@@ -21,8 +24,21 @@ const ACCEPT_BACKLOG: u32 = 1_024;
 /// Asks a listener whose it is. No handshake starts with these bytes.
 const PROBE_REQUEST: &[u8] = b"meterchain/probe/v1";
 
-/// What a listener answers to [`probe_listener`].
-pub type ProbeReply = [u8; 32];
+/// What a listener answers to [`probe_listener`]: its producer key, a count, and that many tags.
+#[derive(Clone)]
+pub struct ProbeReply {
+    /// The listener's producer key.
+    pub producer_key: [u8; 32],
+    /// The keys of the tags.
+    pub network_keys: NetworkKeys,
+}
+
+/// Returns tags for the newest `network_keys`. They differ from those that admit a producer to the mesh.
+fn compute_probe_tags(network_keys: &NetworkKeys, producer_key: &[u8; 32]) -> Vec<Hash> {
+    let mut tags = network_keys.compute_tags(&[PROBE_REQUEST, producer_key].concat());
+    tags.truncate(u8::MAX.into());
+    tags
+}
 
 /// Accepts connections, which inherit the listening socket's segment size.
 pub struct SocketListener(TcpListener, Option<ProbeReply>);
@@ -71,19 +87,29 @@ pub async fn dial_socket(address: SocketAddr) -> std::io::Result<(SocketSink, So
     Ok(split_stream(timeout(CONNECT_TIMEOUT, connecting).await??))
 }
 
-/// Returns the reply of the listener at `address`, or `None` if it accepts the connection and gives
-/// none. The reply reveals a wrong address, but proves nothing.
+/// Returns the producer key of the listener at `address`, or `None` if it accepts the connection and
+/// gives no reply. Fails if it has none of `network_keys`. The reply reveals a mistake, but proves nothing.
 pub async fn probe_listener(
     address: &str,
+    network_keys: &NetworkKeys,
     step_timeout: Duration,
-) -> std::io::Result<Option<ProbeReply>> {
+) -> std::io::Result<Option<[u8; 32]>> {
     let mut stream = timeout(step_timeout, TcpStream::connect(address)).await??;
-    let mut reply = ProbeReply::default();
+    let (mut producer_key, mut tags) = ([0; 32], Vec::new());
     let exchange = async {
         stream.write_all(PROBE_REQUEST).await?;
-        stream.read_exact(&mut reply).await
+        stream.read_exact(&mut producer_key).await?;
+        tags.resize(stream.read_u8().await?.into(), [0; 32]);
+        stream.read_exact(tags.as_flattened_mut()).await
     };
-    Ok(matches!(timeout(step_timeout, exchange).await, Ok(Ok(_))).then_some(reply))
+    if !matches!(timeout(step_timeout, exchange).await, Ok(Ok(_))) {
+        return Ok(None);
+    }
+    let expected_tags = compute_probe_tags(network_keys, &producer_key);
+    match expected_tags.iter().any(|tag| tags.contains(&tag.0)) {
+        true => Ok(Some(producer_key)),
+        false => Err(std::io::ErrorKind::PermissionDenied.into()),
+    }
 }
 
 /// Fails if the connection is a probe, after it has sent `reply`.
@@ -97,7 +123,10 @@ async fn answer_probe(
     reader.consume(PROBE_REQUEST.len());
     let socket: &TcpStream = reader.get_ref().as_ref();
     socket.writable().await?;
-    socket.try_write(&reply)?;
+    let tags = compute_probe_tags(&reply.network_keys, &reply.producer_key);
+    let mut bytes = [&reply.producer_key[..], &[tags.len() as u8]].concat();
+    bytes.extend(tags.iter().flat_map(|tag| tag.0));
+    socket.try_write(&bytes)?;
     // Closing first would reset the connection, which can discard the reply.
     reader.fill_buf().await?;
     Err(std::io::ErrorKind::ConnectionAborted.into())
@@ -119,7 +148,7 @@ impl Listener for SocketListener {
     async fn accept(&mut self) -> Result<(SocketAddr, SocketSink, SocketStream), Error> {
         let (stream, address) = self.0.accept().await.map_err(|_| Error::Closed)?;
         let (sink, stream) = split_stream(stream);
-        Ok((address, sink, SocketStream(stream.0, self.1)))
+        Ok((address, sink, SocketStream(stream.0, self.1.clone())))
     }
 
     fn local_addr(&self) -> std::io::Result<SocketAddr> {

@@ -730,7 +730,7 @@ export interface components {
     ReachablePeers: {
       /**
        * @description The producer key that answers at each address that accepts connections, by the peer's name. It is
-       *     null for another program, and for a release up to 0.3.0.
+       *     null for another program, and for a release up to 0.3.0. A peer without a shared network key is absent.
        */
       keys: {
         [key: string]: string | null;

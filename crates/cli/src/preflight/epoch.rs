@@ -99,7 +99,7 @@ pub async fn check_producers(
         }
         failures.extend(mesh.missing_links.iter().map(|[name, peer]| {
             format!(
-                "{name}: neither it nor {peer} reaches the other's consensus port by an address in producer.peers"
+                "{name}: neither it nor {peer} reaches the other's consensus port by an address in producer.peers, or they share no network key"
             )
         }));
         let is_quorum = |names: &BTreeSet<Name>| mesh.count_connected(names) >= quorum;

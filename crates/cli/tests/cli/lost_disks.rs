@@ -13,7 +13,7 @@ use meterchain_types::get_block_time_us;
 use serde_json::Value;
 
 use crate::archive_restore::start_node;
-use crate::support::{TestDevnet, Workspace, get_json, is_ready, wait_until};
+use crate::support::{TestDevnet, WAIT_TIMEOUT, Workspace, get_json, is_ready, wait_until};
 
 pub fn copy_files(devnet: &TestDevnet, source: &str, destination: &str) {
     let mut command = Command::new("cp");
@@ -453,6 +453,28 @@ fn producers_resume_after_an_outage_although_their_only_seed_closes_connections(
     devnet.wait_for_height("p0", height + 4);
 }
 
+/// `epoch schedule` counts a new producer only if such probes reach it.
+#[test]
+fn probe_does_not_reach_a_producer_without_a_shared_network_key() {
+    let devnet = TestDevnet::start("--producers 2 --accounts 1");
+    let is_reached =
+        || devnet.get_json("p1", "/v1/status")["reachable_peers"]["keys"]["p0"].is_string();
+    devnet.run_verb("kill p0");
+    copy_files(&devnet, "net/network.key", "p0.key");
+    devnet.edit_config("p0", |config| {
+        config.relay.network_key_file = devnet.get_path("p0.key");
+    });
+    devnet.run_verb("up --detach");
+    wait_until("p1 reaches p0", is_reached);
+
+    devnet.run_json("key generate new.key");
+    devnet.write_file("p0.key", devnet.read_file("new.key"));
+    wait_until("p1 does not reach p0", || !is_reached());
+    let keys = devnet.read_file("net/network.key") + &devnet.read_file("new.key");
+    devnet.write_file("p0.key", keys);
+    wait_until("p1 reaches p0 with their shared key", is_reached);
+}
+
 /// A producer that runs through a recovery would use these connections to pass on abandoned certificates.
 #[test]
 fn replaced_network_key_excludes_a_running_producer() {
@@ -470,7 +492,7 @@ fn replaced_network_key_excludes_a_running_producer() {
     // Each block needs the votes of both producers.
     let max_height = devnet.get_height("p0") + 8;
     wait_for_log(&devnet, "p0", "refusing a producer that has proven no key");
-    let deadline = Instant::now() + Duration::from_secs(15);
+    let deadline = Instant::now() + WAIT_TIMEOUT;
     while Instant::now() < deadline {
         assert!(
             devnet.get_height("p0") <= max_height,
