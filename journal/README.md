@@ -163,11 +163,13 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [receipt-before-storage](bug-receipt-before-storage.md): A follower can restart below a receipt that it has sent.
 - [refusal-waits-for-expiry](bug-refusal-waits-for-expiry.md): A refusal that the client cannot find before sending takes until the expiry.
 - [released-vote-conflicts](bug-released-vote-conflicts.md): An emptied producer can sign a nullify vote that conflicts with its lost finalize vote.
+- [replay-prolongs-halt](bug-replay-prolongs-halt.md): A halt for emptied producers grows with the chain, and the 21-producer audit fails on a slow machine.
 - [reports-without-votes-enlarge-blocks](bug-reports-without-votes-enlarge-blocks.md): Faulty producers that report fast replay and withhold some votes make those blocks too large for a slow quorum.
 - [request-prolongs-failover](bug-request-prolongs-failover.md): One player's draws delay the skip of a failed leader.
 - [signed-limit-undoes-later-one](bug-signed-limit-undoes-later-one.md): A pending allowance or quota from `tx sign` can undo a later one.
 - [slow-draw-delays-long-calls](bug-slow-draw-delays-long-calls.md): Between distant producers, a slow draw delays the long calls of other little-used actions.
 - [stall-accumulates-candidates](bug-stall-accumulates-candidates.md): The block log grows for as long as views advance without a final block.
+- [stopped-run-prolongs-failover](bug-stopped-run-prolongs-failover.md): After a pause or CPU contention, a producer's failure stops the chain for 1.2 s.
 - [undetected-overflow](bug-undetected-overflow.md): Some arithmetic wraps, and an action outlasts the overflow of its call after a draw.
 - [unpaid-with-each-sponsor](bug-unpaid-with-each-sponsor.md): A player can leave the resources of one call unpaid with each sponsor.
 - [very-slow-quorum-halts](bug-very-slow-quorum-halts.md): Views that need over 12 s halt the chain.

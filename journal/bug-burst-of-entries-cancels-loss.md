@@ -26,7 +26,8 @@ With 3,000 draws a second that emit 600 bytes, eight failovers took at most 0.22
 steady load.
 
 **Cost.** In up to five blocks after the load has more than doubled, each announcement delays the stream by 10 ms, and a leader
-that fails around one is [skipped late](bug-request-prolongs-failover.md). That failover was not measured.
+that fails around one is [skipped late](bug-request-prolongs-failover.md). In tenfold bursts of draws, a tester measured 1.4 to 2.3 s for 4 of 14
+failovers, against at most 0.3 s before.
 
 **Test.** `burst_of_ordinary_receipts_keeps_its_draws_at_50_mbit` and `usual_block_size_follows_only_a_majority_of_the_latest_blocks`.
 No test has the rejected calls. `known_issue_small_burst_of_ordinary_receipts_keeps_its_draws_at_3_mbit` is expected to fail.

@@ -8,7 +8,7 @@ view was lost.
 
 **Cause.** Only a run that had drawn itself [requested an extension](bug-cpu-limit-cancels-loss.md).
 
-**Partial fix.** A node counts as limited for a day once a run or a replay was stopped for over 32 ms and for longer than it ran.
+**Partial fix.** A node counts as limited [for up to a day](bug-stopped-run-prolongs-failover.md) once a run or a replay was stopped for over 32 ms and for longer than it ran.
 As leader, it then requests an extension for every heavy run after its block's first draw. Doing so on every leader would make
 [more failovers](bug-request-prolongs-failover.md) take 1 s. Stopped runs without a draw have debts of their own, which postpone
 only heavy runs after a draw, so that they do not [delay light calls](bug-long-draws-delay-light-calls.md) further.
@@ -25,7 +25,7 @@ While one account kept six long calls pending at 0.16 cores, other players' shor
 and of 0.92 and 1.03 s after. One shorter run at 0.14 cores gave 0.80 s before and 1.11 s after. Two such nodes ran beside two of
 release 0.3.0, whose leaders still have the bug.
 
-**What remains.** The first stopped run after a node's start has no extension. Nor has a batch of light runs, of up to 2 ms each,
+**What remains.** The first stopped run of each such period has no extension. Nor has a batch of light runs, of up to 2 ms each,
 although 24 of them showed no bias at 0.1 cores (21 wins in 36 flips before, 10 in 30 after). A view still lasts at most 4 s.
 
 **Cost.** On a limited leader, such a block is late instead of lost, and a failure after such a run is noticed up to 1 s later.

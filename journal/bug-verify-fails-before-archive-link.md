@@ -5,7 +5,8 @@
 **Cause.** A node that has installed a snapshot links its archive only once the snapshot's pack is complete, and answers with the
 retryable `archive_unavailable` until then. `verify` did not repeat the request.
 
-**Fix.** It repeats the comparison for 70 s beyond its `--timeout`.
+**Fix.** It repeats the comparison for 70 s beyond its `--timeout`. The tester's recovery then passed after 49 s. If that node is the only URL,
+no node supplies the blocks, and the command still ends after 30 s with "retry, or use another node" (2 of 2 runs).
 
 **Cost.** During an outage of the archive, `verify` fails 90 s later by default.
 

@@ -168,6 +168,28 @@ fn known_issue_all_producers_rolled_back_without_a_witness_vote_again() {
     );
 }
 
+/// Pending calls expire once such halts add up to their lifetime.
+#[test]
+#[should_panic(expected = "known issue: the halt for an emptied producer grows with the chain")]
+fn known_issue_halt_for_an_emptied_producer_does_not_grow_with_the_chain() {
+    let count_missed_slots = |wipe_time_ms: u64| {
+        let mut scenario = Scenario {
+            transfers_per_second: 100,
+            transaction_time_us: 2_000,
+            ..Scenario::new(1, 4, wipe_time_ms + 15_000)
+        };
+        scenario.add_fault(wipe_time_ms - 1_000, 14_000, [0], KILL);
+        scenario.add_fault(wipe_time_ms, 500, [1], WIPE);
+        run_checked(&scenario).get_count("chain.missed_slots")
+    };
+    let (early_count, late_count) =
+        rayon::join(|| count_missed_slots(4_250), || count_missed_slots(34_250));
+    assert!(
+        late_count <= early_count + 4,
+        "known issue: the halt for an emptied producer grows with the chain: from {early_count} to {late_count} slots"
+    );
+}
+
 #[test]
 #[should_panic(expected = "known issue: a restarted quorum needs seconds to vote")]
 fn known_issue_restart_of_a_quorum_pauses_the_chain() {
