@@ -166,6 +166,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [replay-prolongs-halt](bug-replay-prolongs-halt.md): A halt for emptied producers grows with the chain, and the 21-producer audit fails on a slow machine.
 - [reports-without-votes-enlarge-blocks](bug-reports-without-votes-enlarge-blocks.md): Faulty producers that report fast replay and withhold some votes make those blocks too large for a slow quorum.
 - [request-prolongs-failover](bug-request-prolongs-failover.md): One player's draws delay the skip of a failed leader.
+- [schedule-uses-stale-probes](bug-schedule-uses-stale-probes.md): `epoch schedule` trusts probes from before the end of a key rotation.
 - [signed-limit-undoes-later-one](bug-signed-limit-undoes-later-one.md): A pending allowance or quota from `tx sign` can undo a later one.
 - [slow-draw-delays-long-calls](bug-slow-draw-delays-long-calls.md): Between distant producers, a slow draw delays the long calls of other little-used actions.
 - [stall-accumulates-candidates](bug-stall-accumulates-candidates.md): The block log grows for as long as views advance without a final block.
@@ -432,6 +433,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [relay-repeats-large-transaction](bug-relay-repeats-large-transaction.md): Two relays sent every copy of a large transaction, which cost views on links that could carry it.
 - [removal-base-shifts-with-revoked-keys](bug-removal-base-shifts-with-revoked-keys.md): With 32 revoked keys, the wrong removals made a pending `remove_key` stale.
 - [removed-guest-key-returns](bug-removed-guest-key-returns.md): A removed guest key came back from its backup.
+- [removed-released-key-returns](bug-removed-released-key-returns.md): A key of release 0.3.0 returns after its removal on a full disk.
 - [renamed-topic-blocks-searches](bug-renamed-topic-blocks-searches.md): Renaming a topic field made every earlier range unsearchable.
 - [repeated-deployment-unchecked](bug-repeated-deployment-unchecked.md): A repeated `tx submit` of a deployment neither waited nor checked.
 - [repeated-pause-undoes-resumption](bug-repeated-pause-undoes-resumption.md): A pause that was signed during a pause undid the resumption.
@@ -484,6 +486,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [session-renewal-fails-in-second-tab](bug-session-renewal-fails-in-second-tab.md): `createSession` failed in one of two tabs that renewed a stored key together.
 - [setup-refuses-last-producers](bug-setup-refuses-last-producers.md): The set-up steps fail on the last producers.
 - [shallow-vacancy-stays-unknown](bug-shallow-vacancy-stays-unknown.md): A deep follower could take minutes to learn of a shallower vacancy.
+- [shared-stderr-pipe-blocks](bug-shared-stderr-pipe-blocks.md): Runs of `tx send` that share an unread stderr pipe block.
 - [sign-out-fails-grant](bug-sign-out-fails-grant.md): A player's sign-out made a prepared grant fail on the chain.
 - [sign-pipe-exits-during-restart](bug-sign-pipe-exits-during-restart.md): `tx sign` exited if a ban arrived while its node restarted.
 - [sign-up-burst](bug-sign-up-burst.md): One address took every sign-up with concurrent requests.

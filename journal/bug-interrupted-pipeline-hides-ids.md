@@ -6,7 +6,7 @@
 
 **Cause.** A pipe got the ids only after the signal, which also ends the pipe's reader.
 
-**Fix.** A pipe gets the ids before the request while they fit in 16 KiB in total, a quarter of its capacity. Then 0 of 5 ids were missing.
+**Fix.** A pipe gets the ids before the request while they and [its unread bytes](bug-shared-stderr-pipe-blocks.md) fit in 16 KiB, a quarter of its capacity. Then 0 of 5 ids were missing.
 
 **Cost.** A batch that exceeds the rest of that budget is still logged only after the signal, which needs `tee -i` or `2>FILE`.
 

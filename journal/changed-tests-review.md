@@ -124,3 +124,5 @@ producer that a seed's branch has superseded, and the tests of `lost_disks` do n
 
 A tester who did not write fc7b8a6 read its two changed tests. `chain_is_not_created_or_resumed_over_known_final_blocks` is as strict as
 before. `replaced_network_key_excludes_a_running_producer` watched the halt for 15 s instead of 180 s, which was restored.
+
+Another tester read the two pipe tests of `tx send` that c09f3c2 changed. Both are as strict as before for batches whose ids are deferred.

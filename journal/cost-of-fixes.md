@@ -28,6 +28,8 @@ After the fixes of draws, links and clocks, the first network was measured again
 | 01af8da | 294, 294, 295 | 537, 538, 539 | 149, 152, 158 |
 | b31a91f, second series | 295, 292, 294 | 539, 535, 538 | 163, 144, 148 |
 | 264115a | 294, 294, 294 | 538, 538, 537 | 148, 153, 149 |
+| b31a91f, third series | 299, 296, 300 | 544, 540, 543 | 169, 156, 163 |
+| 21bd589 | 297, 297, 297 | 541, 541, 540 | 163, 164, 161 |
 
 Every transaction executed, and the differences are within the spread. This load uses neither the TypeScript client
 nor nginx, so it omits their additional requests.

@@ -416,21 +416,30 @@ test("a recovery whose key has no backup fails, and leaves the previous key", as
   await expectText(getField(page, "Player")).toBe(name);
 });
 
-test("a removal whose write fails shows an error, and is repeated until a crash cannot undo it", async () => {
-  const { page } = await startGuest();
-  page.on("dialog", (dialog) => void dialog.accept());
-  await clickButton(page, "End session");
-  await getButton(page, "Remove the key").waitFor();
-  const entries = await page.evaluate(() => Object.entries<unknown>(localStorage));
-  await page.evaluate(`window.originalPut = IDBObjectStore.prototype.put;
+test.each([true, false])(
+  "a removal whose write fails shows an error, and is repeated until a crash cannot undo it (public key stored: %s)",
+  async (hasPublicKey) => {
+    const { page } = await startGuest();
+    page.on("dialog", (dialog) => void dialog.accept());
+    await clickButton(page, "End session");
+    await getButton(page, "Remove the key").waitFor();
+    // Release 0.3.0 stored no public key.
+    if (!hasPublicKey)
+      await page.evaluate(() => {
+        for (const key of Object.keys(localStorage))
+          if (key.endsWith("/guest/public-key")) localStorage.removeItem(key);
+      });
+    const entries = await page.evaluate(() => Object.entries<unknown>(localStorage));
+    await page.evaluate(`window.originalPut = IDBObjectStore.prototype.put;
     void (IDBObjectStore.prototype.put = function () { this.transaction.abort(); })`);
-  await clickButton(page, "Remove the key");
-  await expectText(page.getByRole("alert")).toContain("not removed yet");
-  await page.evaluate("void (IDBObjectStore.prototype.put = originalPut)");
-  await page.getByRole("alert").waitFor({ state: "detached" });
-  await reloadWithStorage(page, Object.fromEntries(entries));
-  await getButton(page, "Create an account and play").waitFor();
-});
+    await clickButton(page, "Remove the key");
+    await expectText(page.getByRole("alert")).toContain("not removed yet");
+    await page.evaluate("void (IDBObjectStore.prototype.put = originalPut)");
+    await page.getByRole("alert").waitFor({ state: "detached" });
+    await reloadWithStorage(page, Object.fromEntries(entries));
+    await getButton(page, "Create an account and play").waitFor();
+  },
+);
 
 /** Returns a page whose backup has the key of `name`, and whose `localStorage` has only one that release 0.3.0 stored. */
 async function startGuestWithEarlierKey() {

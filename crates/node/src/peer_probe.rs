@@ -40,3 +40,45 @@ pub(crate) fn start_peer_probes(
     }
     peers
 }
+
+#[cfg(test)]
+mod tests {
+    use commonware_runtime::{Listener, Stream};
+    use meterchain_transport::{ProbeReply, bind_listener};
+
+    use super::*;
+
+    /// The runtime has one thread, so no probe runs between the change of the key and the assertion.
+    #[tokio::test]
+    #[should_panic(expected = "known issue: a probe's result outlasts the shared network key")]
+    async fn known_issue_peer_is_unreachable_once_the_shared_key_is_deleted() {
+        let reply = ProbeReply {
+            producer_key: [3; 32],
+            network_keys: NetworkKeys::new(&[[1; 32]]),
+        };
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let mut listener = listener.with_probe_reply(Some(reply));
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(async move {
+            while let Ok((_, _sink, mut stream)) = listener.accept().await {
+                stream.recv(1).await.ok();
+            }
+        });
+        let config = ProducerConfig {
+            key_file: "producer.key".into(),
+            listen_address: address,
+            peers: [("p1".parse().unwrap(), address.to_string())].into(),
+        };
+        let network_keys = NetworkKeys::new(&[[1; 32], [2; 32]]);
+        let peers = start_peer_probes(&config, &network_keys);
+        let is_reachable = || matches!(peers.lock().keys.get("p1"), Some(Some(_)));
+        while !is_reachable() {
+            sleep(Duration::from_millis(10)).await;
+        }
+        network_keys.replace_keys(&[[2; 32]]);
+        assert!(
+            !is_reachable(),
+            "known issue: a probe's result outlasts the shared network key"
+        );
+    }
+}

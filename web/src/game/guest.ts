@@ -76,13 +76,14 @@ function writeGuestFields(chain: ChainInfo, fields: GuestFields): void {
 /**
  * Replaces the fields in `localStorage` at once, and resolves once their backup is on disk, or to false if that write fails.
  * With `keepsOtherKey`, the backup of a key that a crash has lost from `localStorage` is restored instead of replaced.
+ * A repeated write passes the `previousKey` that its first attempt has removed from `localStorage`.
  */
 async function commitGuestFields(
   chain: ChainInfo,
   fields: GuestFields,
-  { keepsOtherKey = false } = {},
+  { keepsOtherKey = false, previousKey = readGuestFields(chain).key } = {},
 ): Promise<boolean | undefined> {
-  const [id, previousKey] = [chain.chain_id, readGuestFields(chain).key];
+  const id = chain.chain_id;
   const previousPublicKey = localStorage.getItem(getStorageKey(chain, "public-key"));
   writeGuestFields(chain, fields);
   // A key of release 0.3.0 has no public key, whose absence shows that `localStorage` has lost the backup's key.
@@ -119,7 +120,8 @@ function setGuestState(chain: ChainInfo, state: GuestState | undefined): void {
 
 /** Resolves once the removal is on disk, or another key is stored. Calls `onFailure` after each failed write. */
 export async function removeGuest(chain: ChainInfo, onFailure: () => void): Promise<void> {
-  while ((await commitGuestFields(chain, {}, { keepsOtherKey: true })) === false) {
+  const previousKey = readGuestFields(chain).key;
+  while ((await commitGuestFields(chain, {}, { keepsOtherKey: true, previousKey })) === false) {
     onFailure();
     await new Promise((resolve) => setTimeout(resolve, WRITE_RETRY_INTERVAL_MS));
     if (readGuestFields(chain).key) return;

@@ -1,17 +1,17 @@
 //! Logs the ids that `tx send` has sent, because in a pipe from `tx sign` nothing else shows them.
 //!
 //! A file or a terminal gets them before the request, which covers SIGKILL. A pipe blocks once it is
-//! full, and its reader may ignore it, so beyond [`PIPE_BUDGET_BYTES`] it gets only the ids whose
-//! results will not be printed.
+//! full, and its reader may ignore it, so beyond [`PIPE_BUDGET_BYTES`] of unread bytes it gets only
+//! the ids whose results will not be printed. So does a socket, whose unread bytes are unknown.
 
 use std::io::stderr;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::Duration;
 
 use meterchain_types::{SignedTransaction, TransactionId};
 use nix::sys::signal::{SigSet, Signal, raise};
 use rustix::fs::{FileType, fstat};
+use rustix::io::ioctl_fionread;
 
 /// A full stderr delays the exit after a signal by this long.
 const LOG_TIMEOUT: Duration = Duration::from_secs(2);
@@ -20,8 +20,6 @@ const LOG_TIMEOUT: Duration = Duration::from_secs(2);
 const PIPE_BUDGET_BYTES: usize = 16 << 10;
 /// Exceeds the length of a log line without its ids.
 const LINE_OVERHEAD_BYTES: usize = 128;
-
-static LOGGED_BYTE_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 /// The first line number and the ids of each batch without printed results, if stderr is a pipe.
 static PENDING_BATCHES: Mutex<Vec<Batch>> = Mutex::new(Vec::new());
@@ -32,14 +30,22 @@ fn lock_batches() -> MutexGuard<'static, Vec<Batch>> {
     (PENDING_BATCHES.lock()).unwrap_or_else(PoisonError::into_inner)
 }
 
+fn get_stderr_type() -> FileType {
+    fstat(stderr()).map_or(FileType::Unknown, |status| {
+        FileType::from_raw_mode(status.st_mode)
+    })
+}
+
 /// Node.js connects a child's stderr to a socket.
 fn is_stderr_piped() -> bool {
-    fstat(stderr()).is_ok_and(|status| {
-        matches!(
-            FileType::from_raw_mode(status.st_mode),
-            FileType::Fifo | FileType::Socket
-        )
-    })
+    matches!(get_stderr_type(), FileType::Fifo | FileType::Socket)
+}
+
+/// Returns whether stderr is a pipe with room for `byte_count` more bytes. Other processes can share it.
+fn has_pipe_capacity(byte_count: usize) -> bool {
+    get_stderr_type() == FileType::Fifo
+        && ioctl_fionread(stderr())
+            .is_ok_and(|unread_count| unread_count as usize + byte_count <= PIPE_BUDGET_BYTES)
 }
 
 fn format_ids(ids: &[TransactionId]) -> String {
@@ -58,11 +64,9 @@ fn log_batches(batches: &[Batch]) {
 pub fn record_batch(first_line_number: u64, transactions: &[SignedTransaction]) {
     let ids = Vec::from_iter(transactions.iter().map(|signed| signed.id()));
     let text = format_ids(&ids);
-    let byte_count = LOGGED_BYTE_COUNT.load(Ordering::Relaxed) + text.len() + LINE_OVERHEAD_BYTES;
-    if is_stderr_piped() && byte_count > PIPE_BUDGET_BYTES {
+    if is_stderr_piped() && !has_pipe_capacity(text.len() + LINE_OVERHEAD_BYTES) {
         lock_batches().push((first_line_number, ids));
     } else {
-        LOGGED_BYTE_COUNT.store(byte_count, Ordering::Relaxed);
         tracing::info!("sending the lines from {first_line_number} on as {text}");
     }
 }

@@ -427,3 +427,18 @@ fn failed_output_reports_the_outcome_of_the_transaction() {
     assert_eq!(output.status.code(), Some(1), "{stderr}");
     assert!(stderr.contains("has the status final"), "{stderr}");
 }
+
+#[test]
+fn tx_send_does_not_block_on_a_stderr_pipe_that_earlier_commands_have_filled() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let line = &devnet.sign_requests(&[create_request("player0", "roll", json!({}))])[0];
+    devnet.write_file("lines", format!("{line}\n").repeat(200));
+    let (_reader, mut writer) = std::io::pipe().unwrap();
+    // A Linux pipe holds 64 KiB.
+    writer.write_all(&vec![0; 60 << 10]).unwrap();
+    let mut command = devnet.create_command("tx send --devnet net");
+    command.stdin(File::open(devnet.get_path("lines")).unwrap());
+    let mut child = (command.stdout(Stdio::null()).stderr(writer).spawn()).unwrap();
+    wait_until("tx send exits", || child.try_wait().unwrap().is_some());
+    assert!(child.wait().unwrap().success());
+}
