@@ -323,6 +323,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [history-page-has-hex-values](bug-history-page-has-hex-values.md): A history page gave valid values as hex, and exports wrote them.
 - [history-pages-report-later-heights](bug-history-pages-report-later-heights.md): A feed that started after a later history page's `height` skipped events.
 - [holder-blocks-role-reduction](bug-holder-blocks-role-reduction.md): A role's holder could make each reduction of the role stale.
+- [hot-contract-test-depends-on-speed](bug-hot-contract-test-depends-on-speed.md): A test of the compile trigger fails on a stalled machine.
 - [http-feeds-block-requests](bug-http-feeds-block-requests.md): Six feeds over HTTP/1.1 blocked a browser's reads and calls.
 - [hung-archive-directory](bug-hung-archive-directory.md): Requests for archived blocks got no answer while the archive's directory hung.
 - [ignored-sigchld](bug-ignored-sigchld.md): A node that inherited an ignored SIGCHLD compiled nothing.

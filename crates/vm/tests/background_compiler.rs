@@ -8,7 +8,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use libtest_mimic::{Arguments, Trial};
-use meterchain_platform::ProcessUsage;
+use meterchain_platform::{CpuClock, ProcessUsage, SystemClock};
 use meterchain_types::{Hash, Rules};
 use meterchain_vm::{Compilation, CompilerProcess, DEFAULT_CACHE_BYTES, Engine};
 
@@ -38,14 +38,19 @@ fn is_compiled(host: &TestHost) -> bool {
 
 fn hot_contract_is_interpreted_unbilled_and_then_compiled() {
     let code = build_action(r#"(func (export "idle"))"#, &format!("(local i32) {LOOP}"));
-    let mut host = create_host(code, CompilerProcess::from_current_executable());
-    host.run_action("idle");
-    assert!(!is_compiled(&host));
+    let mut host = create_host(code.clone(), CompilerProcess::from_current_executable());
     let interpreted = host.run_action("run");
     assert_eq!(host.billed_checkpoint_count, 0);
     assert!(is_compiled(&host));
     assert_eq!(host.run_action("run"), interpreted);
     assert_eq!(host.billed_checkpoint_count, host.checkpoints.len());
+
+    // Any call that takes over 5 ms of CPU time makes its contract hot, as on a stalled machine.
+    let mut host = create_host(code, CompilerProcess::from_current_executable());
+    let start_ns = SystemClock.thread_cpu_ns();
+    host.run_action("idle");
+    let cpu_ns = SystemClock.thread_cpu_ns() - start_ns;
+    assert!(!is_compiled(&host) || cpu_ns > 5_000_000);
 }
 
 /// The compiler needs gigabytes for this module, which is valid under version 1.
