@@ -126,3 +126,9 @@ A tester who did not write fc7b8a6 read its two changed tests. `chain_is_not_cre
 before. `replaced_network_key_excludes_a_running_producer` watched the halt for 15 s instead of 180 s, which was restored.
 
 Another tester read the two pipe tests of `tx send` that c09f3c2 changed. Both are as strict as before for batches whose ids are deferred.
+
+## The compile trigger
+
+A reviewer found the old `hot_contract_is_interpreted_unbilled_and_then_compiled` [wrong](bug-hot-contract-test-depends-on-speed.md), and its
+replacement slightly weaker in two ways. It lacked the step from idle to hot on one engine, which was restored. It also skips the idle check
+if the call takes over 5 ms, which six runs did not (0.6 to 1.1 ms).

@@ -51,6 +51,8 @@ fn hot_contract_is_interpreted_unbilled_and_then_compiled() {
     host.run_action("idle");
     let cpu_ns = SystemClock.thread_cpu_ns() - start_ns;
     assert!(!is_compiled(&host) || cpu_ns > 5_000_000);
+    host.run_action("run");
+    assert!(is_compiled(&host));
 }
 
 /// The compiler needs gigabytes for this module, which is valid under version 1.
