@@ -51,7 +51,7 @@ const MAX_BUFFER_BYTES: u32 = 16 << 10;
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 64 << 10;
 /// With an MTU near 64 KiB, a client's receive window can shrink below one segment. Linux then sends
-/// nothing until the client's requests pause for 200 ms (`journal/backlog-order.md`).
+/// nothing until the client's requests pause for 200 ms (`journal/decisions/scheduling/backlog-order.md`).
 const MAX_SEGMENT_BYTES: u32 = 16 << 10;
 
 pub async fn serve_connections(context: Arc<Context>, listener: TcpListener) -> io::Result<()> {

@@ -62,7 +62,7 @@ impl Chain {
         Self {
             id: chain_id,
             // Two workers execute twice as fast for 1.4 times the CPU time, which smaller machines
-            // need for signatures. See `journal/parallel-execution.md`.
+            // need for signatures. See `journal/decisions/execution/parallel-execution.md`.
             speculation_worker_count: match workers.thread_count() {
                 0..4 => 0,
                 thread_count => (thread_count / 2).min(MAX_SPECULATION_WORKERS),

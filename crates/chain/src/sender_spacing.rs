@@ -1,7 +1,7 @@
 //! An order of a leader's batch in which parallel execution seldom waits.
 //!
 //! Fair selection puts the busiest senders' transactions together at the end of a batch, where each
-//! depends on the one before (`journal/parallel-execution.md`).
+//! depends on the one before (`journal/decisions/execution/parallel-execution.md`).
 
 use std::hash::Hash;
 

@@ -7,7 +7,7 @@
 //!
 //! A light transaction is attempted once, shortly before its turn. A heavy one has priority, starts
 //! earlier, and is restarted by a worker when a commit invalidates it.
-//! `journal/parallel-execution.md` has the measurements.
+//! `journal/decisions/execution/parallel-execution.md` has the measurements.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;

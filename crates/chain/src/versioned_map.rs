@@ -2,7 +2,7 @@
 //!
 //! One thread writes values while speculating workers read them and add keys. A worker can be
 //! descheduled at any time, so nothing here takes a lock: both tables only grow, and an atomic
-//! index publishes each addition. `journal/parallel-execution.md` has the measurements.
+//! index publishes each addition. `journal/decisions/execution/parallel-execution.md` has the measurements.
 
 use std::borrow::Cow;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};

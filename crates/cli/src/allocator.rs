@@ -42,7 +42,7 @@ extern "C" fn limit_arena_size() {
 /// Keeps freed memory for reuse while the process is busy, and releases it when it is idle.
 ///
 /// By default mimalloc releases it every few seconds, and faulting it in again stalls a loaded
-/// node for hundreds of milliseconds (`journal/latency-and-capacity.md`).
+/// node for hundreds of milliseconds (`journal/measurements/latency-and-capacity.md`).
 #[expect(unsafe_code, reason = "the mimalloc crate wraps neither call")]
 pub fn release_memory_only_when_idle() {
     // SAFETY: The option exists, and no other thread is running yet.

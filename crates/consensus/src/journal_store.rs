@@ -3,7 +3,7 @@
 //! The engine keeps a file for each view, and syncs it after every vote and every certificate.
 //! Only a vote must be durable, with everything that preceded it. Each commit is one atomic record
 //! of the changed files, so a restart finds the journal exactly as it was at the last vote.
-//! `journal/slow-disks.md` counts the syncs.
+//! `journal/decisions/node/slow-disks.md` counts the syncs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;

@@ -112,7 +112,7 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
 }
 
 fn run_runtime(config: NodeConfig) -> anyhow::Result<()> {
-    // Huge pages triple an idle follower's private memory; see `journal/follower-memory.md`.
+    // Huge pages triple an idle follower's private memory; see `journal/decisions/network/follower-memory.md`.
     #[cfg(target_os = "linux")]
     if config.producer.is_none()
         && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)

@@ -1,7 +1,7 @@
 //! A thread CPU clock that needs no system call for a short interval.
 //!
 //! Two system calls per transaction were a sixth of a leader's execution time
-//! (`journal/leader-throughput.md`).
+//! (`journal/decisions/node/leader-throughput.md`).
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};

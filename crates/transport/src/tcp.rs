@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use crate::NetworkKeys;
 
 /// With an MTU near 64 KiB, a receive window can shrink below one segment. Linux then sends nothing
-/// for as long as packets keep arriving from the other side (`journal/backlog-order.md`).
+/// for as long as packets keep arriving from the other side (`journal/decisions/scheduling/backlog-order.md`).
 const MAX_SEGMENT_BYTES: u32 = 16 << 10;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);

@@ -172,7 +172,7 @@ impl SignedTransaction {
     }
 
     /// Reads `transactions` into the CPU cache. The misses of this loop overlap, whereas those of
-    /// hashing or cloning one transaction after another do not (`journal/leader-throughput.md`).
+    /// hashing or cloning one transaction after another do not (`journal/decisions/node/leader-throughput.md`).
     pub fn prefetch_all<'a>(transactions: impl IntoIterator<Item = &'a Self>) {
         for Self(parts) in transactions {
             let body = &parts.body;

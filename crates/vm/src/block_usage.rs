@@ -1,4 +1,4 @@
-//! Tracks which native code the other producers have too. See `journal/shared-native-code.md`.
+//! Tracks which native code the other producers have too. See `journal/decisions/execution/shared-native-code.md`.
 //!
 //! A simulation or an abandoned run makes only this node compile. A leader that timed a run on such
 //! code would propose a block that its voters, which interpret it, cannot replay in time.

@@ -3,7 +3,7 @@
 //! The leader models each voter as a queue that receives every step when it is sent and replays it
 //! at that voter's speed. The voter's reports correct the speed and the length of the queue. The
 //! leader never waits for a report, so time in transit delays corrections but lowers no estimate.
-//! `journal/capacity-estimate.md` has the measurements.
+//! `journal/decisions/node/capacity-estimate.md` has the measurements.
 
 mod large_entries;
 mod link;

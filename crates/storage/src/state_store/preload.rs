@@ -1,7 +1,7 @@
 //! Reads the newest segments of a starting node into the operating system's page cache.
 //!
 //! They hold the pages that change often, and a sequential read is far cheaper than one per page.
-//! `journal/page-log.md` has the measurements.
+//! `journal/decisions/storage/page-log.md` has the measurements.
 
 use std::{io, time::Duration};
 

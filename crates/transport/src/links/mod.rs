@@ -3,7 +3,7 @@
 //! Over a long link, one lost TCP segment delays everything behind it by a round trip and slows the
 //! connection for seconds. Here the receiver repairs a loss by itself. A message that is not
 //! acknowledged is sent again over TCP, so each arrives once, though not always in order.
-//! `journal/long-links.md` has the measurements.
+//! `journal/decisions/network/long-links.md` has the measurements.
 
 mod coding;
 mod inbox;

@@ -1,5 +1,5 @@
 //! What a transaction pays for besides CPU time, and how much unpaid work a block may hold.
-//! `docs/reference/billing.md` is the specification, and `journal/resource-prices.md` has the
+//! `docs/reference/billing.md` is the specification, and `journal/decisions/protocol/resource-prices.md` has the
 //! alternatives.
 
 use serde::Serialize;

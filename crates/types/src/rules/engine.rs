@@ -1,5 +1,5 @@
 //! The prices, limits and imports of contracts. `docs/reference/contract-engine.md` is the
-//! specification, and `journal/fuel-schedule.md` has the calibration.
+//! specification, and `journal/decisions/protocol/fuel-schedule.md` has the calibration.
 
 /// A fixed charge plus a charge per byte or page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,7 +2,7 @@
 //!
 //! The [`super::Counter`] arrives as the last parameter and leaves as the last result. Each
 //! straight-line segment subtracts its cost on entry. The counter is compared with zero at function
-//! entry, loop headers and bulk memory instructions. `journal/fuel-instrumentation.md` has what
+//! entry, loop headers and bulk memory instructions. `journal/decisions/execution/fuel-instrumentation.md` has what
 //! each detail of these sequences gains.
 
 use meterchain_types::InstructionPrices;

@@ -19,7 +19,7 @@ pub(crate) enum MemoryLayout {
     /// 4 GiB, so that no access needs a bounds check.
     Guarded,
     /// The largest memory. The checks are slower, so this is used only where the address space is
-    /// scarce (`journal/compilation.md`).
+    /// scarce (`journal/decisions/execution/compilation.md`).
     Checked,
 }
 

@@ -1,22 +1,0 @@
-# A dishonest producer can end any run as `time_exceeded` after its draw
-
-Status: open.
-
-**Found by** a review of the promises.
-
-**Symptom.** A block that stops a fast run at its first safepoint is valid.
-
-**Cause.** No verdict may depend on a clock, so no validator can check the time.
-
-**Attempts.** Protocol version 2 forbade the outcome for some runs. An honest leader then had to drop a slow run
-after its draw, which let players cancel losses.
-
-**Why no fix is possible.** An honest leader whose machine stalls after a draw, and a dishonest one that dislikes the
-draw, can produce the same bytes, so every rule accepts both blocks or neither. If it accepts neither, both leaders
-leave the transaction out, and that block equals the one of a leader that never received it. Either way the producer
-has seen the draw and cancelled it, which follows from the requirement that the producer samples the randomness. The
-outcome adds only a bill, which stays within the ceiling of the fuel or the resource charge, as any measurement may.
-Making it free would let a player use each leader's time limit for nothing. A game takes this power from the producer
-of the first block by [revealing later](../docs/guide/contracts.md#randomness).
-
-**Test.** `known_issue_producer_ends_a_fast_run_after_its_draw` is expected to fail.

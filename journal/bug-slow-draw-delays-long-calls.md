@@ -1,21 +1,0 @@
-# Between distant producers, a slow draw delays the long calls of other little-used actions
-
-Status: open.
-
-It remains of [the starvation that a tester of the core found](bug-slow-call-starves-long-calls.md), whose file has the bounds.
-
-**Cause.** A leader whose turn starts late can run a long call only by risking a late block, and it stops doing so after one such block.
-
-**Attempt.** Slow runs withdrew the trust only from their own contract, until a second contract had one. Another
-contract's long draw was then in the next block. But a group with two contracts made two blocks of 80 late instead
-of one, which `group_that_abuses_trust_makes_one_block_of_80_late` forbids, and then delayed the others as before.
-A late block delays every player, so the change was undone.
-
-**Why no policy has both properties.** After a slow draw, take two histories. In one, an honest player calls a new
-contract with a large reservation. In the other, a new account of the group does, and its contract is slow only
-after a real draw. Both runs are equal up to the draw, and after it the leader cannot stop either without cancelling
-it. A trial with another seed does not separate them: a contract that is slow for half of its draws passes half of
-the trials, and the group can send any number of calls. A leader that runs the honest call at once so gives the group
-a late block for each new contract.
-
-**Test.** `known_issue_slow_draw_delays_no_other_draw_at_a_distant_leader`.

@@ -1,0 +1,23 @@
+# A node that has not heard of a recovery serves abandoned blocks
+
+Status: open.
+
+**Found by** a review of an earlier fix.
+
+**Symptom.** A node that a recovery did not empty answers from the abandoned branch, marked as stale, until it
+reaches a peer of the resumed chain. If the recovery undid a change of epoch, that peer must be one of its seeds.
+
+**Cause.** The node's disk and inputs are the same as during a partition or a halt, where stale answers are
+documented.
+
+**Attempts.** The cases in which peers give evidence [are fixed](../fixed/recovery/abandoned-node-without-conflict.md). The last of
+them was an undone change of epoch, whose evidence leaked, retired keys could sign too. A follower or a starting producer now verifies such a
+branch from genesis if a seed has it, and withholds its stale answers until its own chain grows. It does not stop.
+
+No fix exists for the rest. Take two runs in which a node is cut off at the same block. In one the producers continue
+or halt, and in the other the operator resumes them from a backup. The node's disk, clock and messages are equal in
+both, so it answers alike. Refusing in both would end the documented reads and backups of a halted chain, and a time
+limit only moves the boundary, since a recovery can be faster. A client that cannot accept this rejects stale answers.
+
+**Test.** `lost_disks::known_issue_node_without_peers_serves_no_abandoned_block`. The fixed part has
+`follower_of_an_undone_epoch_withholds_its_blocks_and_stops_no_restarted_producer`.

@@ -1,0 +1,20 @@
+# A faulty peer can make a node buffer two responses of 96 MiB
+
+Status: open.
+
+**Found by** a reviewer of the relay network.
+
+**Symptom.** A scripted peer with the network key announces 90 MiB, and the node keeps reading. While no honest peer
+serves the node, signed blocks can fill up to 4 GiB. A faulty producer can likewise occupy one core of a peer with
+messages that need decoding.
+
+**Cause.** Only the certificate at the end of a response proves it, and the blocks that one certificate covers must
+fit in one response.
+
+**Attempts.** The limit was 256 MiB. [Checking blocks while they arrive](../fixed/node/stored-long-run-blocks-catch-up.md)
+needs no new format, and ends a response of garbage after 1 MiB. It cannot bound the buffer, because real blocks
+without their certificates pass every check, and are exactly what an honest long run looks like. It is therefore the
+last resort after two rounds over all peers, which allowed a limit of 96 MiB. A lower one would put those rounds, at
+four connections a second, before the runs of up to 86 MiB that an ordinary stall leaves.
+
+**Test.** `access::known_issue_faulty_peer_fills_a_large_buffer`.

@@ -1,0 +1,27 @@
+# One player's long keys raise the charge for another's key
+
+Status: open.
+
+**Found by** a tester of accounts and rights.
+
+**Symptom.** 960 nicknames that extend `ann` raised the charge for `ann` from 8 to 904 µs, above a limit from an
+earlier simulation.
+
+**Cause.** A read pays for the depth of its path, which the writers of other keys choose.
+
+**Attempts.** A trial charged at most one node for each bit of the key itself. The tester's charge then rose to 133
+instead of 904 µs, so the call still failed under its 29 µs, and every node still walked the rest of the path unpaid.
+It was not adopted. Ending the walk at the key's length changes lookups and proofs of absence, and still lets others
+add nine nodes for each byte of a nickname. Only hashing the keys removes their choice, and scans need the keys'
+order. A game avoids it with hashed keys for players' text.
+
+A second trial charged the depth only to writes, so that the author of a deep path pays for it. Reading the prefix
+then cost 8 µs with or without 200 longer keys, instead of 145. But the author pays once and can read for ever: eight
+paths of 2,000 nodes cost a cold replayer 525 page reads, for a bill of 11 instead of 15,539 µs. Work that voters do
+unpaid costs views, which cancels draws. Writing the prefix, as the tester's call does, still cost 145 µs. It was undone.
+
+**Why no price fixes it.** The author can send the victim's call from another account, and no rule can tell the two
+apart. So both pay for the walk, or neither does. Only a tree whose depth no key can raise removes the walk, which means
+[another state commitment](../../decisions/storage/ordered-state.md), with new proofs and pages. That was not built.
+
+**Test.** `known_issue_long_keys_raise_the_charge_for_their_prefix` is expected to fail.
