@@ -12,8 +12,8 @@ use tokio::net::TcpListener;
 
 use crate::config::ApiConfig;
 use crate::context::Context;
+use crate::queries::topic_source::HeadTopics;
 use crate::services::Services;
-use crate::topic_source::HeadTopics;
 
 /// The HTTP interface of one node. Clones share it.
 #[derive(Clone)]
@@ -111,12 +111,12 @@ impl Api {
     /// Stops accepting players, and returns once the connected ones have moved to other nodes. The
     /// node must keep applying blocks meanwhile.
     pub async fn drain_connections(&self) {
-        crate::drain::drain_connections(&self.0).await;
+        crate::http::drain::drain_connections(&self.0).await;
     }
 
     /// Serves HTTP/1.1 and HTTP/2 on `listener` and on the admin address until the future is dropped. Fails only if the
     /// configuration is invalid.
     pub async fn serve(self, listener: TcpListener) -> io::Result<()> {
-        crate::server::serve_connections(self.0, listener).await
+        crate::http::server::serve_connections(self.0, listener).await
     }
 }

@@ -12,20 +12,20 @@ use meterchain_types::{FinalBlock, LocalFault, TransactionId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
 
-use crate::abi_cache::AbiCache;
-use crate::block_cache::BlockCache;
-use crate::block_loader::BlockLoader;
 use crate::config::ApiConfig;
-use crate::delivery::Delivery;
 use crate::error::{ApiError, ApiResult};
+use crate::feeds::block_loader::BlockLoader;
+use crate::feeds::delivery::Delivery;
 use crate::final_head::FinalHead;
 use crate::freshness::ArrivalEstimator;
-use crate::indexed_block::IndexedBlock;
-use crate::io_threads::WakeModerator;
+use crate::http::io_threads::WakeModerator;
 use crate::limits::{ClientRateLimiter, ConnectionTable, FairPool, RefusalBudget};
-use crate::postings::PostingsCache;
+use crate::queries::abi_cache::AbiCache;
+use crate::queries::block_cache::BlockCache;
+use crate::queries::indexed_block::IndexedBlock;
+use crate::queries::postings::PostingsCache;
+use crate::queries::topic_coverage::TopicCoverageCache;
 use crate::services::Services;
-use crate::topic_coverage::TopicCoverageCache;
 
 /// About 130,000 transactions, which covers resends after 3 s at 40,000 a second. Without subscribers
 /// they take half of this.

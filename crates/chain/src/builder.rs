@@ -52,7 +52,7 @@ struct RecordedBatch {
     config: RecorderConfig,
     trial: TrialLimit,
     heavy_actions: HeavyActions,
-    circulated_ids: Arc<BTreeSet<TransactionId>>,
+    native_code_transaction_ids: Arc<BTreeSet<TransactionId>>,
     checked_abis: CheckedAbis,
     stopped_runs: StoppedRuns,
     kind: RunKind,
@@ -121,7 +121,7 @@ impl Batch for RecordedBatch {
         let mut watchdog = Watchdog::new(is_cancelled);
         watchdog.set_kind(self.kind);
         let has_other_producers = environment.epoch.producers.len() > 1;
-        if has_other_producers && !self.circulated_ids.contains(&transaction.id()) {
+        if has_other_producers && !self.native_code_transaction_ids.contains(&transaction.id()) {
             watchdog.require_shared_code();
         }
         let (rules, parameters) = (environment.rules, &environment.epoch.parameters);
@@ -210,7 +210,7 @@ pub struct BlockBuilder {
     recorder_config: RecorderConfig,
     heavy_actions: HeavyActions,
     /// The transactions that may use unshared native code; see [`crate::stopped_runs`].
-    circulated_ids: Arc<BTreeSet<TransactionId>>,
+    native_code_transaction_ids: Arc<BTreeSet<TransactionId>>,
     checked_abis: CheckedAbis,
     entries: Vec<BlockEntry>,
     has_draw: bool,
@@ -244,10 +244,11 @@ impl BlockBuilder {
             seed_proof.seed(),
         );
         let rotation_slots = parent.epoch.producers.len().try_into().unwrap_or(u64::MAX);
-        let circulated_ids = (chain.stopped_runs).list_circulated(context.slot, rotation_slots);
+        let native_code_transaction_ids =
+            (chain.stopped_runs).list_circulated(context.slot, rotation_slots);
         Ok(Self {
             block,
-            circulated_ids: Arc::new(circulated_ids),
+            native_code_transaction_ids: Arc::new(native_code_transaction_ids),
             checked_abis: CheckedAbis::default(),
             keys: keys.clone(),
             seed_proof,
@@ -332,7 +333,7 @@ impl BlockBuilder {
             config: self.recorder_config.clone(),
             trial,
             heavy_actions: self.heavy_actions.clone(),
-            circulated_ids: Arc::clone(&self.circulated_ids),
+            native_code_transaction_ids: Arc::clone(&self.native_code_transaction_ids),
             checked_abis: self.checked_abis.clone(),
             stopped_runs: self.block.shared.chain.stopped_runs.clone(),
             kind: RunKind::First,

@@ -13,7 +13,7 @@ use meterchain_bench::{
 use meterchain_client::{Client, MAX_BATCH_SIZE, NodeClient, Protocol};
 use meterchain_crypto::SecretKey;
 use meterchain_devnet::{Devnet, FULL_BALANCE_HOLDER, get_player_name};
-use meterchain_node::{load_genesis, read_key_file};
+use meterchain_server::{load_genesis, read_key_file};
 use meterchain_types::Name;
 use serde::de::IgnoredAny;
 use strum::VariantNames;

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use meterchain_crypto::SecretKey;
 use meterchain_metering::compute_resume_gap;
-use meterchain_node::{DataDirectory, NodeConfig, SeedAnswer, load_genesis, read_key_file};
 use meterchain_platform::Clocks;
+use meterchain_server::{DataDirectory, SeedAnswer, load_genesis, read_key_file};
 use serde_json::json;
 
 use crate::output::Output;
@@ -54,7 +54,10 @@ fn authorize_producer(
     resume_height: Option<u64>,
     output: Output,
 ) -> anyhow::Result<()> {
-    let (config, height) = (NodeConfig::load(config_path)?, resume_height.unwrap_or(0));
+    let (config, height) = (
+        meterchain_server::load_config(config_path)?,
+        resume_height.unwrap_or(0),
+    );
     let writes_archive = (config.archive.as_ref()).is_some_and(|archive| !archive.read_only);
     ensure!(
         config.producer.is_some() || (resume_height.is_some() && writes_archive),

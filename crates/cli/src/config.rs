@@ -4,9 +4,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, ensure};
-use meterchain_node::{
-    NETWORK_KEY_FILE, NodeConfig, ProducerConfig, RelayConfig, check_config, load_genesis,
-};
+use meterchain_node::{NETWORK_KEY_FILE, NodeConfig, ProducerConfig, RelayConfig};
+use meterchain_server::{check_config, load_genesis};
 use meterchain_types::{Genesis, Name, PublicKey};
 use serde_json::json;
 
@@ -130,7 +129,7 @@ impl ConfigCommand {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         let config = match &self {
             Self::Init(options) => options.create_config()?,
-            Self::Check { path } => NodeConfig::load(path)?,
+            Self::Check { path } => meterchain_server::load_config(path)?,
             Self::Systemd { path, user } => {
                 let unit = render_unit(&absolute(path)?, *user)?;
                 return output.print_result(&json!({ "unit": unit }), unit.trim_end());
@@ -247,7 +246,7 @@ fn list_notes(
 }
 
 fn render_unit(config_path: &Path, user: Name) -> anyhow::Result<String> {
-    let config = NodeConfig::load(config_path)?;
+    let config = meterchain_server::load_config(config_path)?;
     let mut writable_paths = quote_unit_path(&config.data_directory)?;
     let archive = config.archive.filter(|archive| !archive.read_only);
     if let Some(directory) = archive.and_then(|archive| archive.directory) {

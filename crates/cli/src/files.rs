@@ -8,7 +8,7 @@ use anyhow::Context;
 use serde::de::DeserializeOwned;
 
 pub fn read_json_file<T: DeserializeOwned>(path: &Path, description: &str) -> anyhow::Result<T> {
-    let text = meterchain_node::read_text_file(path)
+    let text = meterchain_server::read_text_file(path)
         .with_context(|| format!("cannot read {description} {}", path.display()))?;
     serde_json::from_str(&text).with_context(|| format!("invalid {description} {}", path.display()))
 }

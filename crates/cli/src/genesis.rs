@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use meterchain_chain::Chain;
 use meterchain_devnet::{apply_leader_order, create_balance_rows};
-use meterchain_node::{NETWORK_KEY_FILE, check_key_is_private, load_genesis, write_key_file};
+use meterchain_node::NETWORK_KEY_FILE;
 use meterchain_platform::{SystemClock, WallClock, WorkerPool};
+use meterchain_server::{check_key_is_private, load_genesis, write_key_file};
 use meterchain_state::State;
 use meterchain_types::{
     AccountKey, Genesis, GenesisAccount, GenesisContract, Name, PROTOCOL_VERSION, Parameters,

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use meterchain_crypto::ProducerKeys;
-use meterchain_node::{read_key_file, write_key_file};
+use meterchain_server::{read_key_file, write_key_file};
 use meterchain_types::Name;
 use serde_json::json;
 

@@ -39,7 +39,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use meterchain_node::{NodeConfig, run_node};
+use meterchain_server::run_node;
 use meterchain_types::LocalFault;
 
 use crate::output::Output;
@@ -161,7 +161,7 @@ fn main() -> ExitCode {
 fn parse_arguments() -> Arguments {
     Arguments::try_parse().unwrap_or_else(|error| {
         let message = error.render().to_string();
-        let masked_message = meterchain_node::mask_keys(&logging::mask_passwords(&message));
+        let masked_message = meterchain_server::mask_keys(&logging::mask_passwords(&message));
         if masked_message == message || !error.use_stderr() {
             error.exit();
         }
@@ -173,7 +173,7 @@ fn parse_arguments() -> Arguments {
 fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
     match command {
         Command::Demo(options) => block_on(options.run(output)),
-        Command::Node { config } => run_node(NodeConfig::load(&config)?),
+        Command::Node { config } => run_node(meterchain_server::load_config(&config)?),
         Command::Devnet(command) => command.run(output),
         Command::Contract(command) => command.run(output),
         Command::Tx(command) => block_on(command.run(output)),

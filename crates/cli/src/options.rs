@@ -10,7 +10,7 @@ use meterchain_abi::Abi;
 use meterchain_client::{AccountInfo, Client, ClientError, NodeClient, NodeStatus};
 use meterchain_crypto::{SecretKey, derive_devnet_key};
 use meterchain_devnet::{ARCADE_CODE, Devnet};
-use meterchain_node::{load_genesis, read_key_file};
+use meterchain_server::{load_genesis, read_key_file};
 use meterchain_types::{AccountKey, Hash, Name, Rules, SignedTransaction, Transaction};
 use serde_json::Value;
 

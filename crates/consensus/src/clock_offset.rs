@@ -10,8 +10,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use commonware_runtime::Clock;
 use meterchain_crypto::get_quorum;
-use meterchain_leader::timing::CERTIFICATION_TIMEOUT;
 use meterchain_platform::WallClock;
+use meterchain_types::timing::CERTIFICATION_TIMEOUT;
 
 use crate::clock_floor::ClockFloor;
 

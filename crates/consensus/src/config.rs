@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use meterchain_crypto::ProducerKeys;
-use meterchain_leader::timing::{CERTIFICATION_TIMEOUT, LEADER_TIMEOUT};
 use meterchain_platform::{Clocks, PeerFilter};
 use meterchain_transport::{DatagramSocket, NetworkKeys};
+use meterchain_types::timing::{CERTIFICATION_TIMEOUT, LEADER_TIMEOUT};
 use meterchain_types::{Hash, Name};
 use serde::{Deserialize, Serialize};
 

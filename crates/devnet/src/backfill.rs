@@ -8,8 +8,8 @@ use meterchain_crypto::{
     ProducerKeys, create_certificate, derive_devnet_key, derive_devnet_producer_keys,
     sign_transaction,
 };
-use meterchain_node::{DataDirectory, NodeConfig, load_genesis};
 use meterchain_platform::{Clocks, CpuClock, WallClock, WorkerPool};
+use meterchain_server::{DataDirectory, load_genesis};
 use meterchain_state::State;
 use meterchain_storage::snapshot::{SnapshotExport, SnapshotImport, SnapshotVerifier, TrustAnchor};
 use meterchain_storage::{DiskFileSystem, HistoryConfig, HistoryStore, StateStore};
@@ -135,8 +135,9 @@ impl Devnet {
         };
         let open_stores = |node: &NodeEntry| {
             let directory = DataDirectory::open(&node.data_directory, &self.chain_id())?;
-            let (history, state_store) =
-                directory.open_stores(&NodeConfig::load(&self.get_config_path(&node.name))?)?;
+            let (history, state_store) = directory.open_stores(&meterchain_server::load_config(
+                &self.get_config_path(&node.name),
+            )?)?;
             ensure!(
                 history.get_final_height()?.is_none(),
                 "node {} already has blocks",

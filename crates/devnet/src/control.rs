@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use meterchain_node::HardwareLimits;
+use meterchain_server::HardwareLimits;
 use serde::{Deserialize, Serialize};
 
 use crate::Devnet;

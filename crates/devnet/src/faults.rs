@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use meterchain_node::{FaultControls, HardwareLimits};
+use meterchain_server::{FaultControls, HardwareLimits};
 use nix::sys::signal::Signal;
 
 use crate::Devnet;

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Child;
 
 use anyhow::{Context, bail, ensure};
-use meterchain_node::DataDirectory;
+use meterchain_server::DataDirectory;
 use nix::fcntl::{FcntlArg, FdFlag, fcntl};
 use tracing::warn;
 

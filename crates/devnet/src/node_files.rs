@@ -7,8 +7,8 @@ use meterchain_api::ApiConfig;
 use meterchain_crypto::derive_devnet_key;
 use meterchain_node::{
     DEVNET_NETWORK_KEY_NAME, NETWORK_KEY_FILE, NodeConfig, ProducerConfig, RelayConfig,
-    write_key_file,
 };
+use meterchain_server::write_key_file;
 
 use crate::directory::{get_node_directory, replace_file};
 use crate::{Devnet, NodeEntry, Role};

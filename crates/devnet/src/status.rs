@@ -48,7 +48,7 @@ pub struct NodeReport {
     pub clock_offset_ms: i64,
     /// The limits of the link and the disk.
     #[serde(flatten)]
-    pub limits: meterchain_node::HardwareLimits,
+    pub limits: meterchain_server::HardwareLimits,
     /// Only nodes with equal values reach each other.
     pub partition_group: u32,
     /// Its answer to a status request.

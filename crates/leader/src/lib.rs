@@ -5,5 +5,4 @@ pub mod capacity;
 pub mod cost;
 pub mod fair_queue;
 pub mod scheduler;
-pub mod timing;
 pub mod turn;

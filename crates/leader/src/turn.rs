@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use meterchain_chain::BlockUsage;
 use meterchain_types::get_slot;
+use meterchain_types::timing::{
+    BULK_FORWARDING_PAUSE, FORWARDING_LEAD, FORWARDING_PAUSE, MAX_BUILD_TIME, MAX_LATE_BUILD_TIME,
+    MAX_PAUSE, MIN_BUILD_TIME, Now, SEAL_LAG, SLOT, STEP_TIME, Uptime, get_time_until_slot,
+};
 
 use crate::capacity::{Capacity, StorageBudget};
 use crate::cost::{FUEL_PER_NS, MAX_LIGHT_COST_NS};
 use crate::scheduler::Scheduler;
-use crate::timing::{
-    BULK_FORWARDING_PAUSE, FORWARDING_LEAD, FORWARDING_PAUSE, MAX_BUILD_TIME, MAX_LATE_BUILD_TIME,
-    MAX_PAUSE, MIN_BUILD_TIME, Now, SEAL_LAG, SLOT, STEP_TIME, Uptime, get_time_until_slot,
-};
 
 /// More than 2,000 `arcade` transactions make, so that a usual block is not hashed early in its slot.
 const MAX_UNHASHED_WRITE_COUNT: usize = 6_144;

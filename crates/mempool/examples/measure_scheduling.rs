@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use meterchain_leader::cost::CostLedger;
-use meterchain_leader::scheduler::{BlockRoom, Candidate, Scheduler};
+use meterchain_leader::scheduler::{Candidate, RemainingBudget, Scheduler};
 use meterchain_platform::{CpuClock, SystemClock};
 use meterchain_testkit::{TestChain, create_genesis};
 
@@ -29,7 +29,7 @@ fn main() {
         holder: format!("p{}", index / 50 % 21).parse().unwrap(),
     }));
     let ledger = CostLedger::new(&chain.head.epoch);
-    let room = BlockRoom {
+    let room = RemainingBudget {
         max_transaction_bytes: u64::MAX,
         max_deployment_bytes: u64::MAX,
         time_until_seal: Duration::from_millis(300),

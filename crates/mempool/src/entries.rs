@@ -139,7 +139,7 @@ impl Space {
 }
 
 impl Entries {
-    pub fn totals(&self) -> MempoolStatus {
+    pub fn get_totals(&self) -> MempoolStatus {
         self.totals
     }
 

@@ -294,7 +294,7 @@ impl Mempool {
 
     /// Returns the totals over all pending transactions.
     pub fn get_status(&self) -> MempoolStatus {
-        self.pool.read().entries.totals()
+        self.pool.read().entries.get_totals()
     }
 
     /// Returns whether senders are limited to a share of the free space.
@@ -305,7 +305,7 @@ impl Mempool {
 
     pub(crate) fn has_backlog(&self) -> bool {
         let pool = self.pool.read();
-        pool.entries.totals().pending_count > pool.config.max_transactions / BACKLOG_DIVISOR
+        pool.entries.get_totals().pending_count > pool.config.max_transactions / BACKLOG_DIVISOR
     }
 
     /// Returns a receiver of the number of transactions admitted so far.

@@ -28,6 +28,6 @@ pub use recorder::{Recorder, RecorderConfig, compute_max_run_us};
 pub use replayer::{InvalidReceipt, Replayer};
 pub use source::{Checkpoint, CheckpointKind, InputSource, MeterValue, TimeRange, TimeStop};
 pub use watchdog::{
-    AbandonReason, Interruption, LAST_RESORT_DELAY_US, MAX_DRAW_OVERRUN_US, MAX_DRAW_WAIT_US,
+    AbandonReason, HARD_TIMEOUT_MARGIN_US, Interruption, MAX_DRAW_OVERRUN_US, MAX_DRAW_WAIT_US,
     MIN_REPORTED_DRAW_US, RunCost, RunKind, SupervisedSource, TrialLimit, Watchdog,
 };

@@ -31,7 +31,7 @@ const MIN_REPORTED_LARGE_DRAW_US: u64 = 4_000;
 /// A shorter run has no [`RunCost::stopped_ns`].
 const MIN_STOP_MEASUREMENT_US: u64 = 2_000;
 /// A run that the rules forbid to end with a receipt is abandoned this long after its limit.
-pub const LAST_RESORT_DELAY_US: u64 = 64_000;
+pub const HARD_TIMEOUT_MARGIN_US: u64 = 64_000;
 /// The resources that a run uses after its draw raise its limit by up to this much.
 pub const MAX_DRAW_OVERRUN_US: u64 = 128_000;
 /// One outcome of a draw can read more rows than another, so this much waiting for the disk after
@@ -229,7 +229,7 @@ impl Limits {
             let limit_us = self.trial.draw_elapsed_us.saturating_add(extra_us);
             let is_last_resort = self.protected_fuel > 0
                 && !self.is_stoppable
-                && elapsed_us > limit_us.saturating_add(LAST_RESORT_DELAY_US);
+                && elapsed_us > limit_us.saturating_add(HARD_TIMEOUT_MARGIN_US);
             return match is_last_resort || cost.waited_ns / 1_000 > LAST_RESORT_WAIT_US {
                 true => Err(AbandonReason::RealTimeStop),
                 false => Ok(elapsed_us.saturating_add(self.expected_load_ns / 1_000) > limit_us),
@@ -246,7 +246,7 @@ impl Limits {
         }
         // A sender is not failed for this node's delay in loading or compiling.
         let is_code_missing = self.paused_ns > cost.elapsed_ns / 2;
-        let is_overdue = elapsed_us > self.max_run_us.saturating_add(LAST_RESORT_DELAY_US);
+        let is_overdue = elapsed_us > self.max_run_us.saturating_add(HARD_TIMEOUT_MARGIN_US);
         match self.is_stoppable && !is_code_missing && !is_overdue {
             true => Ok(true),
             false => Err(AbandonReason::RealTimeStop),

@@ -17,7 +17,7 @@ use crate::message::{CertifiedHeader, Message};
 use crate::monitor::{maintain_tree, probe_peers};
 use crate::relay::{MAX_TRANSACTION_BATCH_BYTES, ParentCommand, follow_parents, maintain_shortcut};
 use crate::server::accept_connections;
-use crate::shared::{Shared, VIOLATION_SUSPENSION_TICKS};
+use crate::shared::{NetworkState, VIOLATION_SUSPENSION_TICKS};
 use crate::survey::survey_peers;
 use crate::sync::{SyncState, deliver_blocks, relay_newest_blocks};
 use crate::{BranchConflict, Host, LocalStatus, NetworkConfig, NetworkStatus, Runtime, StartError};
@@ -25,7 +25,7 @@ use crate::{BranchConflict, Host, LocalStatus, NetworkConfig, NetworkStatus, Run
 /// The running network layer. Only the async methods wait for a peer.
 #[derive(Clone)]
 pub struct Network {
-    shared: Arc<Shared>,
+    shared: Arc<NetworkState>,
 }
 
 /// Binds the listening socket and spawns the network layer's tasks below `context`.
@@ -42,7 +42,7 @@ pub async fn start<E: Runtime>(
         .await
         .map_err(|_| StartError::Bind(address))?;
     let rng = ChaCha8Rng::from_rng(&mut context);
-    let shared = Arc::new(Shared::new(config, history, local, rng)?);
+    let shared = Arc::new(NetworkState::new(config, history, local, rng)?);
 
     let task_shared = shared.clone();
     context

@@ -13,7 +13,7 @@ use crate::error::PeerError;
 use crate::peer::Peer;
 use crate::relay::{ParentCommand, is_clearly_longer, is_usable_subtree};
 use crate::runtime::{Runtime, run_with_timeout};
-use crate::shared::{Shared, TICK};
+use crate::shared::{NetworkState, TICK};
 use crate::sync::SyncState;
 
 /// The mean time between probes while blocks arrive.
@@ -50,7 +50,7 @@ const MAX_LATENESS_SCORE: u32 = 17;
 
 /// Sends heartbeats, keeps the tree informed of the node's role and lag, and repeats deliveries
 /// that the node has not applied.
-pub(crate) async fn maintain_tree<E: Runtime>(context: E, shared: Arc<Shared>) {
+pub(crate) async fn maintain_tree<E: Runtime>(context: E, shared: Arc<NetworkState>) {
     let mut local = shared.local.clone();
     let mut tick = pin!(context.sleep(TICK));
     let (mut applied_height, mut idle_ticks) = (0, 0_u64);
@@ -79,7 +79,7 @@ pub(crate) async fn maintain_tree<E: Runtime>(context: E, shared: Arc<Shared>) {
 
 /// Probes random peers, which spreads addresses and certified heights, and replaces a parent that
 /// is slower, further, deeper or busier than necessary.
-pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<Shared>) {
+pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<NetworkState>) {
     let mut progress = (0, 0);
     let mut stalled_ticks: u32 = 0;
     let mut lateness_score = 0;
@@ -177,7 +177,7 @@ pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<Shared>) {
 
 /// Followers probe followers, so the probes that a node answers do not grow with the network.
 /// Only the first two levels, whose size the fan-outs bound, regularly probe producers.
-fn choose_probe_address(shared: &Shared, depth: usize, stalled_ticks: u32) -> Option<String> {
+fn choose_probe_address(shared: &NetworkState, depth: usize, stalled_ticks: u32) -> Option<String> {
     let parent_address = shared.tree.lock().get_parent_address();
     let is_parent = |address: &str| parent_address.as_deref() == Some(address);
     let is_long_stall = stalled_ticks >= LONG_STALL_TICKS && stalled_ticks.is_power_of_two();
@@ -205,7 +205,7 @@ fn choose_probe_address(shared: &Shared, depth: usize, stalled_ticks: u32) -> Op
 /// Waits for the parent to supply the highest certified block, and returns its new score.
 async fn update_lateness_score(
     context: &impl Runtime,
-    shared: &Shared,
+    shared: &NetworkState,
     depth: usize,
     score: u32,
 ) -> u32 {

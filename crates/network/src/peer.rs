@@ -14,7 +14,7 @@ use crate::error::PeerError;
 use crate::message::{CertifiedHeader, Hello, Message, PeerStatus, Position};
 use crate::relay::Route;
 use crate::runtime::{Runtime, run_blocking, run_with_timeout};
-use crate::shared::Shared;
+use crate::shared::NetworkState;
 use crate::verifier::{BranchConflict, FinalityVerifier, are_conflicting};
 
 /// The limit for each step of a handshake that delays the attempts at other peers.
@@ -47,7 +47,7 @@ impl<E: Runtime> Peer<E> {
     /// Calls [`Self::connect_with_timeout`] with [`HANDSHAKE_TIMEOUT`].
     pub(crate) async fn connect(
         context: &E,
-        shared: &Arc<Shared>,
+        shared: &Arc<NetworkState>,
         address: &str,
     ) -> Result<Self, PeerError> {
         Self::connect_with_timeout(context, shared, address, HANDSHAKE_TIMEOUT).await
@@ -57,7 +57,7 @@ impl<E: Runtime> Peer<E> {
     /// `timeout` limits each step of the handshake.
     pub(crate) async fn connect_with_timeout(
         context: &E,
-        shared: &Arc<Shared>,
+        shared: &Arc<NetworkState>,
         address: &str,
         timeout: Duration,
     ) -> Result<Self, PeerError> {
@@ -99,7 +99,7 @@ impl<E: Runtime> Peer<E> {
     pub(crate) async fn send_request(
         &mut self,
         context: &E,
-        shared: &Shared,
+        shared: &NetworkState,
         request: &Message,
         max_bytes: usize,
         timeout: Duration,
@@ -122,7 +122,7 @@ impl<E: Runtime> Peer<E> {
 
     async fn perform_handshake(
         context: &E,
-        shared: &Shared,
+        shared: &NetworkState,
         address: &str,
         timeout: Duration,
     ) -> Result<Self, PeerError> {
@@ -158,7 +158,11 @@ impl<E: Runtime> Peer<E> {
 
     /// Verifies and records the peer's certified header if it is new. One of another branch is never
     /// recorded, because the node would fetch that branch and pass its certificate on.
-    async fn verify_status(&mut self, context: &E, shared: &Arc<Shared>) -> Result<(), PeerError> {
+    async fn verify_status(
+        &mut self,
+        context: &E,
+        shared: &Arc<NetworkState>,
+    ) -> Result<(), PeerError> {
         let Some(tip) = self.status.certified.clone() else {
             return Ok(());
         };
@@ -207,7 +211,7 @@ impl<E: Runtime> Peer<E> {
     async fn verify_branch(
         &mut self,
         context: &E,
-        shared: &Shared,
+        shared: &NetworkState,
         tip: &CertifiedHeader,
         epoch_count: usize,
     ) -> Result<Arc<FinalityVerifier>, PeerError> {
@@ -223,7 +227,7 @@ impl<E: Runtime> Peer<E> {
     async fn fetch_boundaries(
         &mut self,
         context: &E,
-        shared: &Shared,
+        shared: &NetworkState,
         branch: &Arc<FinalityVerifier>,
     ) -> Result<(), PeerError> {
         let first_epoch = branch.get_latest_epoch();
@@ -271,7 +275,7 @@ enum TipRelation {
     RetiredBranch,
 }
 
-fn compare_tip(shared: &Shared, tip: &CertifiedHeader) -> TipRelation {
+fn compare_tip(shared: &NetworkState, tip: &CertifiedHeader) -> TipRelation {
     let tip = &tip.header;
     let applied = shared.local.borrow().header.clone();
     let highest = (shared.verifier.get_highest_header()).map(|own| own.header);

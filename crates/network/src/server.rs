@@ -13,7 +13,7 @@ use crate::message::{Hello, Message};
 use crate::peer::{HANDSHAKE_TIMEOUT, MAX_ROUND_TRIP};
 use crate::relay::serve_child;
 use crate::runtime::{Runtime, run_blocking, run_with_timeout};
-use crate::shared::Shared;
+use crate::shared::NetworkState;
 use crate::sync::{ServingQueue, read_range};
 use crate::{Host, SyncStatus};
 
@@ -26,7 +26,7 @@ const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BOUNDARIES_PER_RESPONSE: usize = 64;
 
 struct Server<H> {
-    shared: Arc<Shared>,
+    shared: Arc<NetworkState>,
     host: H,
     /// The requests of peers that are not far behind, which do not wait behind bulk transfers.
     recent_queue: ServingQueue,
@@ -36,7 +36,7 @@ struct Server<H> {
 /// Serves each connection in its own task. Hosts share the connection limit equally.
 pub(crate) async fn accept_connections<E: Runtime>(
     context: E,
-    shared: Arc<Shared>,
+    shared: Arc<NetworkState>,
     host: impl Host,
     mut listener: ListenerOf<E>,
 ) {

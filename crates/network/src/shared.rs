@@ -33,7 +33,7 @@ struct StartEvidence {
     has_retired_branch: bool,
 }
 
-pub(crate) struct Shared {
+pub(crate) struct NetworkState {
     pub config: NetworkConfig,
     pub node_id: NodeId,
     pub history: HistoryStore,
@@ -58,7 +58,7 @@ pub(crate) struct Shared {
     rng: Mutex<ChaCha8Rng>,
 }
 
-impl Shared {
+impl NetworkState {
     pub(crate) fn new(
         config: NetworkConfig,
         history: HistoryStore,

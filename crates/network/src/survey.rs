@@ -11,13 +11,13 @@ use futures::stream::FuturesUnordered;
 
 use crate::peer::Peer;
 use crate::runtime::{Runtime, run_with_timeout};
-use crate::shared::Shared;
+use crate::shared::NetworkState;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Connects once to each seed, which reveals whether the first peer that answered was of an abandoned
 /// branch. Returns the highest certified height that a seed stores.
-pub(crate) async fn survey_seeds<E: Runtime>(context: &E, shared: &Arc<Shared>) -> u64 {
+pub(crate) async fn survey_seeds<E: Runtime>(context: &E, shared: &Arc<NetworkState>) -> u64 {
     let attempts = (shared.config.seed_addresses.iter()).map(async |address| {
         let peer = Peer::connect(context, shared, address).await;
         peer.map_or(0, |peer| peer.status.stored_height)
@@ -28,7 +28,11 @@ pub(crate) async fn survey_seeds<E: Runtime>(context: &E, shared: &Arc<Shared>) 
 
 /// Connects to each address that is known or learned within `window`, until it has answered. The
 /// verifier records what the peers prove.
-pub(crate) async fn survey_peers<E: Runtime>(context: &E, shared: &Arc<Shared>, window: Duration) {
+pub(crate) async fn survey_peers<E: Runtime>(
+    context: &E,
+    shared: &Arc<NetworkState>,
+    window: Duration,
+) {
     let round_count = window.div_duration_f64(ROUND_INTERVAL).round() as u64;
     // Addresses that have answered or have an attempt in flight.
     let mut covered_addresses = BTreeSet::new();

@@ -2,16 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Context;
 use meterchain_api::ApiConfig;
+use meterchain_archive::ArchiveConfig;
 use meterchain_consensus::Timeouts;
 use meterchain_mempool::{AdmissionConfig, MempoolConfig};
 use meterchain_network::{NetworkConfig, NetworkLimits, SnapshotPolicy};
 use meterchain_platform::PeerFilter;
-use meterchain_storage::archive::ArchiveConfig;
 use meterchain_transport::NetworkKeys;
 use meterchain_types::{Hash, Name};
 use serde::{Deserialize, Serialize};
@@ -31,7 +30,7 @@ pub struct NodeConfig {
     pub api_address: SocketAddr,
     /// The size of the worker pool. The default is the number of cores, at most 16.
     pub worker_threads: Option<usize>,
-    /// A JSON file of [`FaultControls`](crate::FaultControls). Only a devnet genesis accepts it.
+    /// A JSON file of `FaultControls`. Only a devnet genesis accepts it.
     pub fault_controls_file: Option<PathBuf>,
     /// Present on a node that votes.
     pub producer: Option<ProducerConfig>,
@@ -146,52 +145,9 @@ impl NodeConfig {
         }
     }
 
-    /// Reads a TOML file. Relative paths in it are relative to the file's directory.
-    pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let text = crate::files::read_text_file(path)
-            .with_context(|| format!("cannot read configuration {}", path.display()))?;
-        let mut config: Self = toml::from_str(&text).map_err(|error| {
-            // The error's own text quotes the line, which can hold a password or a secret key.
-            let offset = error.span().map_or(0, |span| span.start);
-            let line = text
-                .bytes()
-                .take(offset)
-                .filter(|byte| *byte == b'\n')
-                .count()
-                + 1;
-            anyhow::anyhow!(
-                "invalid configuration {}: line {line}: {}",
-                path.display(),
-                error.message()
-            )
-        })?;
-        let directory = path.parent().unwrap_or(Path::new(""));
-        let key_file = config
-            .producer
-            .as_mut()
-            .map(|producer| &mut producer.key_file);
-        for file in [&mut config.genesis_file, &mut config.data_directory]
-            .into_iter()
-            .chain(key_file)
-            .chain(
-                config
-                    .archive
-                    .iter_mut()
-                    .flat_map(ArchiveConfig::list_paths),
-            )
-            .chain([&mut config.relay.network_key_file])
-            .chain(&mut config.api.tls_certificate_file)
-            .chain(&mut config.api.tls_key_file)
-            .chain(&mut config.fault_controls_file)
-        {
-            *file = directory.join(&file);
-        }
-        Ok(config)
-    }
-
     /// A snapshot replaces the history, so a node that keeps every block never installs one. Nor
     /// does one that starts at a `final_height` with blocks that it may still have to archive.
-    pub(crate) fn get_snapshot_policy(&self, final_height: u64) -> SnapshotPolicy {
+    pub fn get_snapshot_policy(&self, final_height: u64) -> SnapshotPolicy {
         let min_height = self.storage.snapshot_sync_min_height;
         match self.get_retention_bytes() {
             None => SnapshotPolicy::Never,
@@ -203,7 +159,7 @@ impl NodeConfig {
     }
 
     /// Returns the relay's settings for a node whose history ends at `final_height`.
-    pub(crate) fn create_network_config(
+    pub fn create_network_config(
         &self,
         chain_id: Hash,
         network_keys: NetworkKeys,

@@ -12,7 +12,7 @@ use crate::wire::{BlockPart, Round};
 /// Holds every part of one block of the maximum size, twice.
 const PEER_QUEUE_LENGTH: usize = 128;
 
-pub(crate) enum Question {
+pub(crate) enum QueryKind {
     /// Is the block valid, and built for this view and parent?
     Verify(ViewContext),
     /// Is the block valid and on this node's disk?
@@ -23,16 +23,16 @@ pub(crate) enum Question {
 /// A question that stays open while data is missing or the block is early. `false` is permanent.
 pub(crate) struct Query {
     pub block_id: Hash,
-    pub question: Question,
+    pub question: QueryKind,
     pub reply: oneshot::Sender<bool>,
 }
 
 impl Query {
     pub fn round(&self) -> Option<Round> {
         match &self.question {
-            Question::Verify(view) => Some(Round::of_view(view)),
-            Question::Certify(round) => Some(*round),
-            Question::IsEpochBoundary => None,
+            QueryKind::Verify(view) => Some(Round::of_view(view)),
+            QueryKind::Certify(round) => Some(*round),
+            QueryKind::IsEpochBoundary => None,
         }
     }
 }
@@ -128,7 +128,7 @@ impl LedgerMailbox {
         let _ = self.peer.try_send(message);
     }
 
-    fn send_query(&self, block_id: Hash, question: Question) -> oneshot::Receiver<bool> {
+    fn send_query(&self, block_id: Hash, question: QueryKind) -> oneshot::Receiver<bool> {
         let (reply, receiver) = oneshot::channel();
         self.send(LedgerMessage::Query(Query {
             block_id,
@@ -147,15 +147,15 @@ impl Application for LedgerMailbox {
     }
 
     fn verify(&self, view: ViewContext, block_id: Hash) -> oneshot::Receiver<bool> {
-        self.send_query(block_id, Question::Verify(view))
+        self.send_query(block_id, QueryKind::Verify(view))
     }
 
     fn certify(&self, epoch: u64, view: u64, block_id: Hash) -> oneshot::Receiver<bool> {
-        self.send_query(block_id, Question::Certify(Round { epoch, view }))
+        self.send_query(block_id, QueryKind::Certify(Round { epoch, view }))
     }
 
     fn is_epoch_boundary(&self, block_id: Hash) -> oneshot::Receiver<bool> {
-        self.send_query(block_id, Question::IsEpochBoundary)
+        self.send_query(block_id, QueryKind::IsEpochBoundary)
     }
 
     fn report(&self, event: Event) {

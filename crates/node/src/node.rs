@@ -61,7 +61,7 @@ impl Node {
 
     /// Like [`Self::open`]. If `resources` hold a state, `genesis` may lack its accounts and contracts.
     /// A failed recovery is repeated if `repair_packs` returns true.
-    pub(crate) fn open_chain(
+    pub fn open_chain(
         context: &impl RuntimeContext,
         config: NodeConfig,
         chain_id: Hash,
@@ -188,7 +188,8 @@ impl Node {
         })
     }
 
-    pub(crate) fn create_network_config(&self) -> NetworkConfig {
+    /// Returns the settings of the relay network.
+    pub fn create_network_config(&self) -> NetworkConfig {
         self.config.create_network_config(
             self.chain.id(),
             self.resources.network_keys.clone(),

@@ -74,7 +74,8 @@ pub struct NodeResources {
 }
 
 impl NodeResources {
-    pub(crate) fn get_producer_key(&self) -> Option<PublicKey> {
+    /// Returns the signing key of a producer.
+    pub fn get_producer_key(&self) -> Option<PublicKey> {
         Some(self.producer_keys.as_ref()?.signing_key().public_key())
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use commonware_runtime::Clock;
 use futures::FutureExt;
 use futures::future::{self, BoxFuture};
-pub(crate) use meterchain_leader::timing::Uptime;
+pub(crate) use meterchain_types::timing::Uptime;
 
 trait DynamicClock: Send + Sync {
     fn read_time(&self) -> SystemTime;

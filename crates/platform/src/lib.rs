@@ -4,6 +4,7 @@ mod activity;
 mod cache_hint;
 mod clock;
 mod cpu_meter;
+mod file;
 pub mod injected_faults;
 mod observer;
 mod peer_filter;
@@ -15,12 +16,13 @@ mod worker_pool;
 pub use activity::{Activity, report_progress};
 pub use cache_hint::{prefetch_address, prefetch_value};
 pub use clock::{Clocks, CpuClock, SystemClock, WallClock};
+pub use file::File;
 pub use observer::{NodeEvent, ObserverGuard, SignedVote, emit_event, observe_events};
 pub use peer_filter::{AllowAllPeers, PeerFilter};
 pub use process::{ProcessUsage, has_large_address_space, make_process_expendable};
 pub use thread_priority::lower_thread_priority;
 pub use work_clock::{
-    DelayKind, DiskPolicy, measure_wait, observe_disk_waits, replace_disk_policy, report_delay,
+    DelayKind, DiskPolicy, measure_wait, observe_delays, replace_disk_policy, report_delay,
     wait_for_disk,
 };
 pub use worker_pool::{Job, WorkerPool};

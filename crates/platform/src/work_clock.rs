@@ -76,7 +76,7 @@ pub(crate) fn read_waited_ns() -> u64 {
     WAITED_NS.get()
 }
 
-/// Tells the observer of [`observe_disk_waits`] that the calling thread is delayed.
+/// Tells the observer of [`observe_delays`] that the calling thread is delayed.
 pub fn report_delay(kind: DelayKind) {
     DISK_OBSERVER.with_borrow(|observer| observer.iter().for_each(|observe| observe(kind)));
 }
@@ -108,10 +108,7 @@ pub fn replace_disk_policy(policy: DiskPolicy) -> DiskPolicy {
 }
 
 /// Runs `work`, and calls `observer` for each [`report_delay`] on the calling thread.
-pub fn observe_disk_waits<T>(
-    observer: impl Fn(DelayKind) + 'static,
-    work: impl FnOnce() -> T,
-) -> T {
+pub fn observe_delays<T>(observer: impl Fn(DelayKind) + 'static, work: impl FnOnce() -> T) -> T {
     let outer = DISK_OBSERVER.replace(Some(Box::new(observer)));
     let result = work();
     DISK_OBSERVER.set(outer);

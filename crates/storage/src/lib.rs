@@ -1,6 +1,5 @@
 //! Final blocks, durable state, indexes and snapshots.
 
-pub mod archive;
 pub mod file_system;
 pub mod frame_file;
 mod history;

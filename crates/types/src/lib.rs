@@ -31,6 +31,7 @@ mod slot;
 pub mod state_key;
 mod system_action;
 mod system_request;
+pub mod timing;
 mod transaction;
 
 pub use account::{

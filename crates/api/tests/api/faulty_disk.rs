@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use meterchain_storage::archive::{ObjectStore, WriteMode};
+use meterchain_archive::{ObjectStore, WriteMode};
 use meterchain_storage::file_system::File;
 use meterchain_storage::{FileSystem, MemoryFileSystem};
 

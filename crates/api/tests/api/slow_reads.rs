@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::select_all;
-use meterchain_storage::archive::Archive;
+use meterchain_archive::Archive;
 use meterchain_storage::{HistoryConfig, HistoryStore};
 use meterchain_testkit::TestChain;
 use meterchain_types::{Rules, SignedTransaction};

@@ -12,7 +12,7 @@ use meterchain_metering::{
     Checkpoint, CheckpointKind, InputSource, Interruption, MeterValue, Recorder, RecorderConfig,
     TimeRange, TimeStop, Watchdog,
 };
-use meterchain_platform::{CpuClock, DelayKind, WorkerPool, observe_disk_waits};
+use meterchain_platform::{CpuClock, DelayKind, WorkerPool, observe_delays};
 use meterchain_testkit::Step::{self, *};
 use meterchain_testkit::{TestChain, create_steady_clocks};
 use meterchain_types::{ErrorCode, Hash, Rules, Transaction};
@@ -553,7 +553,7 @@ fn has_reported_delay_with_step(scripts: &[&[Step]], has_cpu_limit: bool, step_u
         has_cpu_limit,
         ..TrialLimit::NONE
     };
-    let report = observe_disk_waits(
+    let report = observe_delays(
         move |kind| {
             assert_eq!(kind, DelayKind::LongRun);
             flag.set(true);

@@ -2,7 +2,7 @@
 
 use meterchain_chain::validate_keys;
 use meterchain_crypto::derive_devnet_key;
-use meterchain_node::check_key_is_private;
+use meterchain_server::check_key_is_private;
 use meterchain_types::{AccountKey, KeyScope, Name, PublicKey, SystemAction};
 
 use crate::options::{Network, get_majority};

@@ -62,7 +62,7 @@ pub struct AccountFile {
 impl AccountFile {
     /// Reads `path`, in which every row needs `name`, `allowance_us` and the columns `required`.
     pub fn read(path: &Path, required: &[Column]) -> anyhow::Result<Self> {
-        let text = meterchain_node::read_text_file(path)
+        let text = meterchain_server::read_text_file(path)
             .with_context(|| format!("cannot read {}", path.display()))?;
         Self::parse(&text, required)
             .with_context(|| format!("invalid account list {}", path.display()))

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::StreamExt;
-use meterchain_node::{
-    BlockImporter, DataDirectory, NodeConfig, import_from_archive, load_genesis,
-    run_on_worker_stack,
+use meterchain_node::NodeConfig;
+use meterchain_server::{
+    BlockImporter, DataDirectory, import_from_archive, load_genesis, run_on_worker_stack,
 };
 use meterchain_storage::frame_file::{FrameFormat, FrameReader, FrameWriter};
 use meterchain_types::{FinalBlock, decode, encode};
@@ -59,9 +59,9 @@ impl BlocksCommand {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
             Self::Export(options) => options.export_blocks(output).await,
-            Self::Import { config, files, .. } => {
-                run_on_worker_stack(|| import_blocks(&NodeConfig::load(&config)?, &files, output))
-            }
+            Self::Import { config, files, .. } => run_on_worker_stack(|| {
+                import_blocks(&meterchain_server::load_config(&config)?, &files, output)
+            }),
         }
     }
 }

@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use meterchain_chain::{ChainState, RecentHistory};
-use meterchain_node::{DataDirectory, NodeConfig, load_genesis, run_on_worker_stack};
+use meterchain_node::NodeConfig;
+use meterchain_server::{DataDirectory, load_genesis, run_on_worker_stack};
 use meterchain_storage::StateStore;
 use meterchain_storage::frame_file::{FrameFormat, FrameWriter};
 use meterchain_storage::snapshot::{
@@ -62,7 +63,7 @@ impl SnapshotCommand {
             Self::Verify { genesis, file } => ("verified", verify_snapshot(&genesis, &file).await?),
             Self::Import { config, file } => (
                 "imported",
-                import_snapshot(&NodeConfig::load(&config)?, &file).await?,
+                import_snapshot(&meterchain_server::load_config(&config)?, &file).await?,
             ),
         };
         let manifest = &source.manifest;

@@ -9,11 +9,11 @@ use std::io::{BufWriter, Write, stdout};
 use std::path::PathBuf;
 
 use anyhow::Context;
+use meterchain_server::run_on_worker_stack;
 
 use crate::backup::SnapshotSource;
 use crate::options::NetworkOptions;
 use crate::output::Output;
-use meterchain_node::run_on_worker_stack;
 
 #[derive(clap::Subcommand)]
 pub enum StateCommand {

@@ -37,7 +37,7 @@ impl RebuildOptions {
             height < final_height,
             "--height {height} is not below the final height {final_height}; `snapshot export` saves the latest state"
         );
-        let genesis = meterchain_node::load_genesis(&network.find_genesis_path(self.genesis)?)?;
+        let genesis = meterchain_server::load_genesis(&network.find_genesis_path(self.genesis)?)?;
         let handle = file.open_handle()?;
         let save_parent = move |chain: &Chain, parent: &ChainState, _: &Block| {
             if parent.header.height == height {

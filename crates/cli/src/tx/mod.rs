@@ -10,7 +10,7 @@ mod sign;
 use std::path::PathBuf;
 
 use meterchain_crypto::SecretKey;
-use meterchain_node::read_key_file;
+use meterchain_server::read_key_file;
 use meterchain_types::{CallId, TransactionId};
 
 pub use self::pending_ids::log_pending_ids_on_signal;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use meterchain_client::ClientError;
-use meterchain_node::load_genesis;
+use meterchain_server::load_genesis;
 use meterchain_types::Hash;
 use serde::Serialize;
 

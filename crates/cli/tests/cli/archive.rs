@@ -1,7 +1,7 @@
 //! The procedures of `docs/operations/archive.md`, with a directory and with a real S3 server.
 
+use meterchain_archive::ArchiveConfig;
 use meterchain_client::{ClientError, NodeClient};
-use meterchain_storage::archive::ArchiveConfig;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
 
-use meterchain_storage::archive::ArchiveConfig;
+use meterchain_archive::ArchiveConfig;
 use meterchain_storage::frame_file::{FrameFormat, FrameReader, FrameWriter};
 use meterchain_types::{FinalBlock, decode, encode, get_block_time_us};
 use rustix::process::Signal;

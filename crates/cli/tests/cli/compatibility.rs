@@ -5,9 +5,9 @@
 
 use std::process::Command;
 
+use meterchain_archive::ArchiveConfig;
 use meterchain_crypto::derive_devnet_key;
 use meterchain_node::wire::{BlockMessage, ChunkSigner, StreamPosition, encode_message};
-use meterchain_storage::archive::ArchiveConfig;
 use meterchain_testkit::assert_golden;
 use meterchain_types::{BlockContext, Hash};
 use serde_json::Value;

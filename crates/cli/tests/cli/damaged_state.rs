@@ -1,6 +1,6 @@
 //! A state that is missing, corrupt or ahead of the block log is restored, or stops the node.
 
-use meterchain_storage::archive::ArchiveConfig;
+use meterchain_archive::ArchiveConfig;
 
 use crate::archive_restore::start_node;
 use crate::lost_disks::{copy_files, restore_uneven_copy, wait_for_log};

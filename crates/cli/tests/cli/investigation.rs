@@ -4,8 +4,9 @@ use std::fs::File;
 use std::process::Command;
 
 use meterchain_crypto::sign_certificate;
-use meterchain_node::{DataDirectory, Evidence, load_genesis, recover_final_state};
+use meterchain_node::{Evidence, recover_final_state};
 use meterchain_platform::WorkerPool;
+use meterchain_server::{DataDirectory, load_genesis};
 use meterchain_testkit::{TestChain, parse_name, sign_block};
 use meterchain_types::{PRECISION, decode, encode, state_key};
 use serde_json::Value;

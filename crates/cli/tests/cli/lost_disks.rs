@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use commonware_runtime::{Runner, tokio as runtime};
+use meterchain_archive::ArchiveConfig;
 use meterchain_consensus::{SteadyContext, read_journal_certificates};
 use meterchain_platform::Clocks;
-use meterchain_storage::archive::ArchiveConfig;
 use meterchain_storage::{DiskFileSystem, HistoryConfig, HistoryStore};
 use meterchain_types::get_block_time_us;
 use serde_json::Value;

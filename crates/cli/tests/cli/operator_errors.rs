@@ -20,7 +20,7 @@ fn run_online(devnet: &TestDevnet, arguments: &str) -> Completion {
 
 fn sign_as(devnet: &TestDevnet, name: &str, file: &str) {
     let key_file = format!("{file}.key");
-    meterchain_node::write_key_file(
+    meterchain_server::write_key_file(
         &devnet.get_path(&key_file),
         &derive_devnet_key(name).to_seed(),
     )
@@ -113,7 +113,7 @@ fn mistyped_and_secret_keys_are_never_sent() {
         )
     };
     let foreign_key = derive_devnet_key("foreign");
-    meterchain_node::write_key_file(&devnet.get_path("foreign.key"), &foreign_key.to_seed())
+    meterchain_server::write_key_file(&devnet.get_path("foreign.key"), &foreign_key.to_seed())
         .unwrap();
     rotate_keys(&foreign_key.public_key().to_string()).expect_failure("proof of possession");
     let proven_key = devnet

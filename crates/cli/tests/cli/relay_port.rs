@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use commonware_runtime::{Error, IoBufs, Runner, Sink, Stream, Supervisor, tokio as runtime};
 use meterchain_network::message::{Hello, Message};
-use meterchain_node::{load_genesis, read_key_file};
+use meterchain_server::{load_genesis, read_key_file};
 use meterchain_transport::NetworkKeys;
 use meterchain_types::Version;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};

@@ -6,7 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use meterchain_storage::archive::ArchiveConfig;
+use meterchain_archive::ArchiveConfig;
 use meterchain_types::Hash;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;

@@ -339,7 +339,8 @@ impl TestDevnet {
     }
 
     pub fn load_config(&self, node_name: &str) -> NodeConfig {
-        NodeConfig::load(&self.get_path(format!("net/nodes/{node_name}/config.toml"))).unwrap()
+        meterchain_server::load_config(&self.get_path(format!("net/nodes/{node_name}/config.toml")))
+            .unwrap()
     }
 
     pub fn edit_config(&self, node_name: &str, edit: impl FnOnce(&mut NodeConfig)) {

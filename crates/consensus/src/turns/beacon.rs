@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use commonware_p2p::Recipients;
 use commonware_runtime::Clock;
-use meterchain_leader::timing::{BEACON_INTERVAL, MAX_LATE_BUILD_TIME, SLOT, STORE_TIME};
 use meterchain_platform::WallClock;
 use meterchain_types::SLOT_DURATION_US;
+use meterchain_types::timing::{BEACON_INTERVAL, MAX_LATE_BUILD_TIME, SLOT, STORE_TIME};
 
 use crate::control::{Body, ControlSender};
 

@@ -6,8 +6,8 @@
 use std::time::{Duration, SystemTime};
 
 use commonware_p2p::Recipients;
-use meterchain_leader::timing::{BEACON_INTERVAL, STORE_TIME};
 use meterchain_platform::DelayKind;
+use meterchain_types::timing::{BEACON_INTERVAL, STORE_TIME};
 
 use super::Turns;
 use crate::control::{Body, ControlSender};
@@ -92,7 +92,7 @@ impl BuildTracker {
             observed_turns.update(|monitor, now| monitor.record_disk_wait(view, kind, now));
             observed_turns.work_starts.notify_one();
         };
-        let result = meterchain_platform::observe_disk_waits(record_wait, step);
+        let result = meterchain_platform::observe_delays(record_wait, step);
         self.update_delay(BuildDelay::finish_step);
         result
     }

@@ -9,11 +9,11 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use meterchain_crypto::get_quorum;
-use meterchain_leader::timing::{
+use meterchain_platform::DelayKind;
+use meterchain_types::timing::{
     BEACON_AGE_MARGIN, CERTIFICATION_TIMEOUT, COSTLY_VIEW_DURATION, EXTENSION_TIME,
     LATE_VOTE_DELAY, LEADER_TIMEOUT, MAX_EXTENDED_VIEW_TIME, SLOT,
 };
-use meterchain_platform::DelayKind;
 use meterchain_types::{EpochConfig, Name};
 
 use super::extension::BuildDelay;

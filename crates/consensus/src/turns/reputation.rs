@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use meterchain_leader::timing::{CERTIFICATION_TIMEOUT, LEADER_TIMEOUT};
+use meterchain_types::timing::{CERTIFICATION_TIMEOUT, LEADER_TIMEOUT};
 
 /// Assumed until enough leaders have been observed.
 const INITIAL_BEACON_AGE: Duration = Duration::from_millis(100);

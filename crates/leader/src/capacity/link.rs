@@ -6,8 +6,9 @@
 
 use std::time::Duration;
 
+use meterchain_types::timing::{MAX_TRANSIT_GROWTH, SEAL_LAG, SLOT};
+
 use super::LargeEntryLimit;
-use crate::timing::{MAX_TRANSIT_GROWTH, SEAL_LAG, SLOT};
 
 pub(super) const MIN_LINK_BYTES: u64 = 16 << 10;
 

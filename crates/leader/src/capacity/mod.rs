@@ -17,6 +17,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meterchain_types::Name;
+use meterchain_types::timing::{LATE_VOTE_DELAY, MAX_LAG, SEAL_LAG, STEP_TIME, Uptime};
 
 pub use self::large_entries::LargeEntryLimit;
 use self::link::LinkLimit;
@@ -25,11 +26,10 @@ use self::pacing::LinkPace;
 pub use self::pacing::Pacing;
 pub use self::report::{ReplayRate, StreamMeter, StreamProgress, VoterReport};
 pub use self::storage::StorageBudget;
-use crate::timing::{LATE_VOTE_DELAY, MAX_LAG, SEAL_LAG, STEP_TIME, Uptime};
 
 /// What the leader may do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Allowance {
+pub enum StepDecision {
     /// Execute for at most this long.
     Execute(Duration),
     /// Ask again after this long, when the quorum is expected to have caught up.
@@ -201,7 +201,7 @@ impl Capacity {
     /// Returns how long the next step may execute, if the seal is `time_until_seal` away.
     ///
     /// One long transaction can exceed it, and must not keep the slot's light ones out of the block.
-    pub fn get_allowance(&self, now: Uptime, time_until_seal: Duration) -> Allowance {
+    pub fn get_allowance(&self, now: Uptime, time_until_seal: Duration) -> StepDecision {
         let max_lag = compute_max_lag(time_until_seal).as_secs_f64();
         let step_time = STEP_TIME.as_secs_f64();
         // A negative value is the time until that voter has room for a step of its own time.
@@ -222,10 +222,10 @@ impl Capacity {
         // The first steps are short, so that little is at stake before the first report.
         let max_time = STEP_TIME.min(STEP_TIME / 4 + self.get_totals(usize::MAX).cost / 2);
         match allowance {
-            0.0.. => Allowance::Execute(Duration::from_secs_f64(
+            0.0.. => StepDecision::Execute(Duration::from_secs_f64(
                 allowance.min(max_time.as_secs_f64()),
             )),
-            _ => Allowance::Wait(Duration::from_secs_f64((-allowance).min(step_time))),
+            _ => StepDecision::Wait(Duration::from_secs_f64((-allowance).min(step_time))),
         }
     }
 

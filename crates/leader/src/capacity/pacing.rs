@@ -7,8 +7,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use meterchain_types::timing::{LATE_VOTE_DELAY, MAX_LAG, SEAL_LAG, SLOT, STEP_LINK_TIME, Uptime};
+
 use super::Step;
-use crate::timing::{LATE_VOTE_DELAY, MAX_LAG, SEAL_LAG, SLOT, STEP_LINK_TIME, Uptime};
 
 /// The stream's rate over the delivered one. A leader sends for only a part of its slot.
 const PACING_GAIN: f64 = 2.0;

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use meterchain_types::timing::{MAX_PAUSE, STEP_TIME, Uptime};
 
 use super::StorageBudget;
-use crate::timing::{MAX_PAUSE, STEP_TIME, Uptime};
 
 /// What a voter tells the leader about its stream. Times count from the leader's request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterchain_types::MAX_BLOCK_BYTES;
-
-use crate::timing::STORE_TIME;
+use meterchain_types::timing::STORE_TIME;
 
 /// The limits never fall below twice what 4,000 `arcade` transactions a second need. A disk that is
 /// slow for such blocks is bound by its latency, which smaller ones would not help.

@@ -1,7 +1,8 @@
 use std::collections::VecDeque;
 
+use meterchain_types::timing::SLOT;
+
 use super::*;
-use crate::timing::SLOT;
 
 const TICK: Duration = Duration::from_micros(250);
 const BUILD_TIME: Duration = Duration::from_millis(450);
@@ -95,8 +96,8 @@ impl Network {
                 .get_allowance(now, BUILD_TIME.saturating_sub(now))
             {
                 _ if step.byte_count >= self.capacity.get_link_bytes() => Duration::ZERO,
-                Allowance::Execute(time) => time.min(BUILD_TIME.saturating_sub(now)),
-                Allowance::Wait(_) => Duration::ZERO,
+                StepDecision::Execute(time) => time.min(BUILD_TIME.saturating_sub(now)),
+                StepDecision::Wait(_) => Duration::ZERO,
             };
             now += cost.max(TICK);
             if !cost.is_zero() {
@@ -281,7 +282,8 @@ fn long_transaction_leaves_a_bounded_time_for_light_ones() {
         end_time: Duration::from_millis(380),
     };
     capacity.record_step(step);
-    while let Allowance::Execute(time) = capacity.get_allowance(step.end_time, SLOT - step.end_time)
+    while let StepDecision::Execute(time) =
+        capacity.get_allowance(step.end_time, SLOT - step.end_time)
     {
         step.entry_count += 1;
         (step.cost, step.end_time) = (step.cost + time, step.end_time + time);
@@ -295,7 +297,7 @@ fn draft_ends_at_the_allowed_lag() {
     let (mut capacity, name) = (Capacity::default(), "p1".parse().unwrap());
     capacity.begin_stream(&[name], 1, Uptime::ZERO);
     let mut step = Step::default();
-    while let Allowance::Execute(time) = capacity.get_allowance(step.end_time, SLOT) {
+    while let StepDecision::Execute(time) = capacity.get_allowance(step.end_time, SLOT) {
         (step.entry_count, step.cost) = (step.entry_count + 1, step.cost + time);
         step.end_time += 10 * time;
         capacity.record_step(step);
@@ -328,7 +330,7 @@ fn allowed_lag_grows_with_the_round_trip_of_the_quorum_only() {
             capacity.record_report(names[index], report);
         }
         let mut step = Step::default();
-        while let Allowance::Execute(time) = capacity.get_allowance(step.end_time, SLOT) {
+        while let StepDecision::Execute(time) = capacity.get_allowance(step.end_time, SLOT) {
             (step.entry_count, step.cost) = (step.entry_count + 1, step.cost + time);
             capacity.record_step(step);
         }
@@ -392,7 +394,7 @@ fn only_a_quorum_of_extreme_reports_limits_the_block() {
     report.progress.replayed_count = 0;
     let limits = [names[0], names[1]].map(|name| {
         capacity.record_report(name, report);
-        let is_waiting = matches!(capacity.get_allowance(TICK, SLOT), Allowance::Wait(_));
+        let is_waiting = matches!(capacity.get_allowance(TICK, SLOT), StepDecision::Wait(_));
         (
             is_waiting,
             capacity.get_storage_budget().byte_count,
@@ -416,7 +418,8 @@ fn known_issue_voters_that_report_without_voting_enlarge_no_block() {
     let slowdown = 5;
     let outcome = Network::new(&[(14, 1), (6, slowdown)], |_| 1).run_turn();
     assert!(
-        outcome.cost_ms * u128::from(slowdown) < crate::timing::CERTIFICATION_TIMEOUT.as_millis(),
+        outcome.cost_ms * u128::from(slowdown)
+            < meterchain_types::timing::CERTIFICATION_TIMEOUT.as_millis(),
         "known issue: voters that only report enlarge blocks"
     );
 }

@@ -25,7 +25,7 @@ const MIN_TRUSTED_NS: f64 = 4.0 * MAX_CONTRIBUTION_NS as f64;
 /// After a slow run, trust takes this many times the use of its action. Whoever abuses trust must
 /// thus pay that much more for the next late block, or wait for two half-lives.
 const DISTRUST_FACTOR: f64 = 4.0;
-/// Distrust must not make a transaction expire. One with fewer slots left is trusted, once
+/// OverrunPenalty must not make a transaction expire. One with fewer slots left is trusted, once
 /// [`COOLDOWN_DECAY_COUNT`] decays have followed the last slow run, which takes 17 to 24 blocks.
 const URGENT_SLOT_COUNT: u64 = 32;
 const COOLDOWN_DECAY_COUNT: u8 = 3;
@@ -68,7 +68,7 @@ pub(crate) enum Trust {
 
 /// The effect of recent slow runs.
 #[derive(Default)]
-struct Distrust {
+struct OverrunPenalty {
     /// The use that an action needs to be trusted.
     required_ns: f64,
     /// The decays until an urgent transaction is trusted.
@@ -102,7 +102,7 @@ struct ActionAccount {
 
 /// How far the accounts justify a light run of a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Standing {
+pub(crate) enum CostClass {
     /// Its action has had many cheap calls, and its sender is not suspect.
     Proven,
     /// Little is known.
@@ -114,7 +114,7 @@ pub(crate) enum Standing {
 /// What the accounts say about one transaction.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Forecast {
-    pub standing: Standing,
+    pub standing: CostClass,
     pub is_suspended: bool,
     /// The sender's use in about one [`DECAY_PERIOD`].
     pub sender_used_ns: u64,
@@ -129,7 +129,7 @@ pub(crate) struct Accounts {
     senders: HashMap<Name, SenderAccount>,
     actions: HashMap<ActionKey, ActionAccount>,
     /// That of all slow runs, and that of those which had drawn.
-    distrusts: [Distrust; 2],
+    distrusts: [OverrunPenalty; 2],
 }
 
 /// Returns the account of `key`, unless it is new and the table is full.
@@ -219,7 +219,7 @@ impl Accounts {
         let used_ns =
             self.get_action(transaction).used_ns + MIN_TRUSTED_NS * f64::from(is_late_turn);
         let is_urgent = is_late_turn && remaining_slots <= URGENT_SLOT_COUNT;
-        let is_trusted = |distrust: &Distrust| {
+        let is_trusted = |distrust: &OverrunPenalty| {
             used_ns >= distrust.required_ns.max(MIN_TRUSTED_NS)
                 || is_urgent && distrust.cooldown_count == 0
         };
@@ -249,9 +249,9 @@ impl Accounts {
             || has_offenders && action.used_ns > action.call_count * MAX_LIGHT_COST_NS as f64;
         Forecast {
             standing: match is_suspect {
-                true => Standing::Suspect,
-                false if mean_ns > MAX_LIGHT_COST_NS / 2 => Standing::Unproven,
-                false => Standing::Proven,
+                true => CostClass::Suspect,
+                false if mean_ns > MAX_LIGHT_COST_NS / 2 => CostClass::Unproven,
+                false => CostClass::Proven,
             },
             is_suspended: sender.lost_ns >= SUSPENSION_NS
                 && !(sender.has_retry && sender.lost_id == Some(transaction.id())),

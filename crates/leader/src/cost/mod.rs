@@ -11,6 +11,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use meterchain_chain::{ChainState, ReplayObserver, RunCost};
+use meterchain_types::timing::SLOT;
 use meterchain_types::{
     Block, BlockEntry, EpochConfig, ErrorCode, Input, Name, Outcome, Refusal, ResourceCost,
     SignedTransaction,
@@ -20,7 +21,7 @@ use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 pub use self::accounts::MIN_RECORDED_NS;
 use self::accounts::{Accounts, DECAY_PERIOD};
 pub(crate) use self::accounts::{
-    ActionKey, Charge, Forecast, SLOW_RUN_NS, Standing, Trust, get_action_key,
+    ActionKey, Charge, CostClass, Forecast, SLOW_RUN_NS, Trust, get_action_key,
 };
 use self::cpu_limit::CpuLimit;
 pub use self::lane::Lane;
@@ -30,7 +31,6 @@ pub(crate) use self::lane::{
 use self::slow_draws::SlowDraws;
 use self::throttle::Throttle;
 use crate::fair_queue::Estimate;
-use crate::timing::SLOT;
 
 /// The costs that outlast a block. Clones share them.
 #[derive(Clone)]

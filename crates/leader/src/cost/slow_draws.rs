@@ -7,10 +7,10 @@ use ahash::HashMap;
 use meterchain_chain::records::read_owed_call;
 use meterchain_chain::{ChainState, RunCost};
 use meterchain_metering::{MAX_DRAW_OVERRUN_US, MAX_DRAW_WAIT_US, MIN_REPORTED_DRAW_US};
+use meterchain_types::timing::SLOT;
 use meterchain_types::{ErrorCode, Name, Transaction, decode};
 
 use super::{ActionKey, get_action_key};
-use crate::timing::SLOT;
 
 const SLOT_NS: u64 = SLOT.as_nanos() as u64;
 /// An action counts as slow for this many blocks after its latest slow draw.

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use meterchain_chain::TrialLimit;
 use meterchain_metering::{MAX_DRAW_OVERRUN_US, MAX_DRAW_WAIT_US};
-
-use crate::cost::{FUEL_PER_NS, MAX_LIGHT_COST_NS, SLOW_RUN_NS, Trust};
-use crate::timing::{
+use meterchain_types::timing::{
     CERTIFICATION_TIMEOUT, LEADER_TIMEOUT, MAX_BUILD_TIME, MAX_EXTENDED_VIEW_TIME, MAX_LAG, SLOT,
     STEP_TIME, STORE_TIME,
 };
+
+use crate::cost::{FUEL_PER_NS, MAX_LIGHT_COST_NS, SLOW_RUN_NS, Trust};
 
 /// Heavy runs must have been replayed by the voters this long before the seal.
 const SEAL_MARGIN: Duration = Duration::from_millis(30);

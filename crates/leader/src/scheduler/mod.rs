@@ -11,6 +11,7 @@ use std::time::Duration;
 use ahash::{HashMap, HashSet};
 use meterchain_chain::{AbandonReason, RunStatus};
 use meterchain_types::Name;
+use meterchain_types::timing::STEP_TIME;
 
 pub use self::batch::{Batch, Candidate, ExecutedBatch};
 use self::batch::{Item, Run};
@@ -18,13 +19,12 @@ use self::limits::{
     MAX_BLOCK_DRAW_WAIT, Reputation, UNLIMITED_TIME_UNTIL_SEAL, compute_heavy_limit,
     has_time_for_suspect, may_await_parent,
 };
-use self::parking::{MAX_PARK_COUNT, ParkingLot};
+use self::parking::{DiskWaitQueue, MAX_PARK_COUNT};
 use crate::cost::{
-    ActionKey, Charge, CostLedger, Costs, Forecast, Lane, MAX_LIGHT_COST_NS, MIN_RECORDED_NS,
-    Standing, compute_byte_cost_ns, get_action_key,
+    ActionKey, Charge, CostClass, CostLedger, Costs, Forecast, Lane, MAX_LIGHT_COST_NS,
+    MIN_RECORDED_NS, compute_byte_cost_ns, get_action_key,
 };
 use crate::fair_queue::FairQueue;
-use crate::timing::STEP_TIME;
 
 const MAX_BATCH_COUNT: usize = 1_024;
 /// A sender's light runs beyond this usage count as [`Share::Excess`].
@@ -54,7 +54,7 @@ const MAX_PROVEN_READ_COUNT: u64 = 256;
 
 /// What the block has left.
 #[derive(Clone, Copy, Debug)]
-pub struct BlockRoom {
+pub struct RemainingBudget {
     /// The time until the seal is due.
     pub time_until_seal: Duration,
     /// Whether this node has finalized the block's parent. A long run would delay that.
@@ -71,7 +71,7 @@ pub struct BlockRoom {
     pub max_deployment_bytes: u64,
 }
 
-/// The lanes, with the light one divided by [`Standing`] and the uncharged one by the runs' limit.
+/// The lanes, with the light one divided by [`CostClass`] and the uncharged one by the runs' limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Queue {
     Proven,
@@ -115,7 +115,7 @@ enum Share {
 pub struct Scheduler {
     ledger: CostLedger,
     queues: Queues,
-    parking_lot: ParkingLot,
+    parking_lot: DiskWaitQueue,
     /// The time of the latest [`Self::take_batch`].
     time_until_seal: Duration,
     /// By [`Share`].
@@ -156,7 +156,7 @@ impl Queues {
     fn push_candidate(&mut self, costs: &Costs, lane: Lane, candidate: Candidate) {
         let forecast = costs.accounts.get_forecast(&candidate.transaction);
         let queue = match lane {
-            Lane::Light if forecast.standing == Standing::Proven => Queue::Proven,
+            Lane::Light if forecast.standing == CostClass::Proven => Queue::Proven,
             Lane::Light => Queue::Unproven,
             Lane::Heavy => Queue::Heavy,
             Lane::Uncharged => match Lane::classify_size(&candidate.transaction) {
@@ -201,7 +201,7 @@ impl Scheduler {
         Self {
             ledger,
             queues: Queues::default(),
-            parking_lot: ParkingLot::default(),
+            parking_lot: DiskWaitQueue::default(),
             time_until_seal: Duration::ZERO,
             used_ns: Default::default(),
             used_fractions: Default::default(),
@@ -263,7 +263,7 @@ impl Scheduler {
     }
 
     /// Returns what to run now, if anything. Batches go to [`Self::settle_batch`] in the same order.
-    pub fn take_batch(&mut self, room: &BlockRoom) -> Option<Batch> {
+    pub fn take_batch(&mut self, room: &RemainingBudget) -> Option<Batch> {
         self.time_until_seal = room.time_until_seal;
         self.is_awaiting_parent = !room.is_parent_final && may_await_parent(room.time_until_seal);
         self.has_started_early |=
@@ -327,7 +327,7 @@ impl Scheduler {
         }
     }
 
-    fn take_parked_batch(&mut self, room: &BlockRoom) -> Option<Batch> {
+    fn take_parked_batch(&mut self, room: &RemainingBudget) -> Option<Batch> {
         let due = self.parking_lot.take_due(room.time_until_seal);
         let (queue, share) = due
             .first()
@@ -350,7 +350,12 @@ impl Scheduler {
         })
     }
 
-    fn take_light_batch(&mut self, queue: Queue, share: Share, room: &BlockRoom) -> Option<Batch> {
+    fn take_light_batch(
+        &mut self,
+        queue: Queue,
+        share: Share,
+        room: &RemainingBudget,
+    ) -> Option<Batch> {
         let max_read_count = match share {
             Share::Proven => MAX_PROVEN_READ_COUNT,
             _ => MAX_READ_COUNT,
@@ -359,7 +364,8 @@ impl Scheduler {
         let (costs, is_exhausted) = (self.ledger.read_costs(), self.is_exhausted(share));
         let is_in_share =
             |_: &Item, used_ns| (used_ns > SENDER_SHARE_NS) == (share == Share::Excess);
-        let is_crowded = share != Share::Excess && self.long_runs_ns >= MAX_LONG_RUNS_NS;
+        let exceeds_long_run_limit =
+            share != Share::Excess && self.long_runs_ns >= MAX_LONG_RUNS_NS;
         let (mut items, mut batch_ns) = (Vec::new(), 0);
         while max_read_count > 0
             && items.len() < MAX_BATCH_COUNT
@@ -370,7 +376,7 @@ impl Scheduler {
                 continue;
             }
             // Only long runs in this block can have changed the standing of a proven candidate.
-            if queue == Queue::Proven && self.overrun_ns == 0 && !is_crowded {
+            if queue == Queue::Proven && self.overrun_ns == 0 && !exceeds_long_run_limit {
                 batch_ns += item.estimate_ns;
                 items.push(item);
                 continue;
@@ -379,15 +385,17 @@ impl Scheduler {
             let forecast = costs.accounts.get_forecast(transaction);
             let action_overrun_ns = self.action_overrun_ns.get(&get_action_key(transaction));
             let is_light = match forecast.standing {
-                Standing::Proven => action_overrun_ns.is_none_or(|time| *time < MAX_OVERRUN_NS),
-                Standing::Unproven => self.included_overrun_ns < MAX_OVERRUN_NS,
-                Standing::Suspect => {
+                CostClass::Proven => action_overrun_ns.is_none_or(|time| *time < MAX_OVERRUN_NS),
+                CostClass::Unproven => self.included_overrun_ns < MAX_OVERRUN_NS,
+                CostClass::Suspect => {
                     self.overrun_ns < MAX_SUSPECT_OVERRUN_NS
                         && !self.is_awaiting_parent
                         && has_time_for_suspect(room.time_until_seal)
                 }
             };
-            if is_light && !(is_crowded && forecast.sender_used_ns >= FREQUENT_SENDER_NS) {
+            if is_light
+                && !(exceeds_long_run_limit && forecast.sender_used_ns >= FREQUENT_SENDER_NS)
+            {
                 batch_ns += forecast.light_cost_ns;
                 items.push(item);
             } else {
@@ -407,7 +415,7 @@ impl Scheduler {
     }
 
     /// A sender's past rejections do not bound its next one, so each call starts with a light run.
-    fn take_uncharged_batch(&mut self, room: &BlockRoom) -> Option<Batch> {
+    fn take_uncharged_batch(&mut self, room: &RemainingBudget) -> Option<Batch> {
         let (queue, share) = (Queue::Uncharged, Share::Uncharged);
         let max_read_count = MAX_READ_COUNT.saturating_sub(self.parking_lot.get_read_count());
         if max_read_count == 0
@@ -421,7 +429,7 @@ impl Scheduler {
         loop {
             let item = self.queues.items[queue as usize].pop()?;
             let forecast = costs.accounts.get_forecast(&item.candidate.transaction);
-            if forecast.standing != Standing::Suspect || has_time_for_suspect(room.time_until_seal)
+            if forecast.standing != CostClass::Suspect || has_time_for_suspect(room.time_until_seal)
             {
                 return Some(Batch {
                     queue,
@@ -436,7 +444,12 @@ impl Scheduler {
         }
     }
 
-    fn take_heavy_batch(&mut self, queue: Queue, share: Share, room: &BlockRoom) -> Option<Batch> {
+    fn take_heavy_batch(
+        &mut self,
+        queue: Queue,
+        share: Share,
+        room: &RemainingBudget,
+    ) -> Option<Batch> {
         let limit = compute_heavy_limit(
             room.time_until_seal,
             room.remaining_fuel,
@@ -482,7 +495,7 @@ impl Scheduler {
                     queue,
                     share,
                     reputation: Reputation {
-                        is_suspect: forecast.standing == Standing::Suspect,
+                        is_suspect: forecast.standing == CostClass::Suspect,
                         trust: costs
                             .get_trust(&item.candidate.transaction, !self.has_started_early),
                         has_cpu_limit: costs.cpu_limit.is_detected(),

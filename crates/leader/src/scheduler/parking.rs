@@ -32,12 +32,12 @@ impl Parked {
 }
 
 #[derive(Default)]
-pub(super) struct ParkingLot {
+pub(super) struct DiskWaitQueue {
     parked: Vec<Parked>,
     read_count: u64,
 }
 
-impl ParkingLot {
+impl DiskWaitQueue {
     /// Returns the number of disk reads that can still be in progress.
     pub fn get_read_count(&self) -> u64 {
         self.read_count

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use meterchain_chain::{BlockBuilder, Chain, ChainState, RunReport, RunStatus};
 use meterchain_crypto::{ProducerKeys, SecretKey, derive_devnet_key, sign_transaction};
-use meterchain_leader::scheduler::{BlockRoom, Scheduler};
-use meterchain_leader::timing::STEP_TIME;
+use meterchain_leader::scheduler::{RemainingBudget, Scheduler};
 use meterchain_leader::turn::SizeLimits;
 use meterchain_mempool::{AdmissionResult, Cursor, Lane, Mempool, MempoolConfig, Origin};
 use meterchain_platform::{Clocks, WorkerPool};
 use meterchain_state::{State, get_disk_wait_count};
 use meterchain_testkit::{create_genesis, create_steady_clocks, derive_producer_keys};
+use meterchain_types::timing::STEP_TIME;
 use meterchain_types::*;
 
 pub const MAX_CPU_US: u64 = 1_000;
@@ -345,7 +345,7 @@ impl TestNode {
                 );
             }
             let usage = builder.get_usage();
-            let room = BlockRoom {
+            let room = RemainingBudget {
                 time_until_seal,
                 is_parent_final: turn.leader_time >= self.parent_finality_time,
                 used_share: limits.compute_used_share(usage),

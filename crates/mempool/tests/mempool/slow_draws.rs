@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use meterchain_chain::{ReplayObserver, RunCost};
 use meterchain_mempool::MempoolConfig;
-use meterchain_platform::{CpuClock, observe_disk_waits};
+use meterchain_platform::{CpuClock, observe_delays};
 use meterchain_types::{CallId, ErrorCode, SystemAction};
 
 use crate::fixture::*;
@@ -195,7 +195,7 @@ fn heavy_run_after_a_draw_reports_a_delay_once_a_run_has_been_stopped() {
         node.arrival_ms = 440;
         let has_reported = Rc::new(Cell::new(false));
         let flag = has_reported.clone();
-        let (block, _) = observe_disk_waits(
+        let (block, _) = observe_delays(
             move |_| flag.set(true),
             || node.produce_block_with(&second_calls),
         );
@@ -221,8 +221,7 @@ fn known_issue_first_stopped_run_after_a_draw_reports_a_delay() {
     });
     let has_reported = Rc::new(Cell::new(false));
     let flag = has_reported.clone();
-    let (block, turn) =
-        observe_disk_waits(move |_| flag.set(true), || node.produce_block_with(&calls));
+    let (block, turn) = observe_delays(move |_| flag.set(true), || node.produce_block_with(&calls));
     assert_eq!(block.entries.len(), 2);
     assert!(
         turn.runs.last().unwrap().cost.stopped_ns > 0,

@@ -13,7 +13,7 @@ use crate::connection::Connection;
 use crate::error::PeerError;
 use crate::message::Message;
 use crate::runtime::{Runtime, run_computation};
-use crate::shared::Shared;
+use crate::shared::NetworkState;
 
 const CHILD_TIMEOUT: Duration = Duration::from_secs(6);
 /// A batch of transactions with its message tag and count.
@@ -27,7 +27,7 @@ const MIN_ACKNOWLEDGED_BYTES: u32 = (WINDOW_BYTES / 8) as u32;
 /// Serves the peer that the tree has accepted under `key` until either side leaves.
 pub(crate) async fn serve_child<E: Runtime>(
     context: &E,
-    shared: &Shared,
+    shared: &NetworkState,
     host: &impl Host,
     peer_name: &str,
     (key, frames): (u64, FrameQueueReceiver),

@@ -15,7 +15,7 @@ use crate::error::PeerError;
 use crate::message::{Message, NodeId, PeerStatus};
 use crate::peer::{HANDSHAKE_TIMEOUT, MAX_ROUND_TRIP, Peer};
 use crate::runtime::{Runtime, run_with_timeout};
-use crate::shared::Shared;
+use crate::shared::NetworkState;
 
 /// The greatest depth of a follower.
 const MAX_DEPTH: usize = 16;
@@ -34,17 +34,17 @@ const MAX_BACKOFF: Duration = Duration::from_millis(600);
 const DISTANT_SEARCH_DELAY: Duration = Duration::from_secs(3);
 
 /// Returns whether a child of the node with `path` is free of cycles and within the depth limit.
-pub(super) fn is_acyclic_path(shared: &Shared, path: &[NodeId]) -> bool {
+pub(super) fn is_acyclic_path(shared: &NetworkState, path: &[NodeId]) -> bool {
     path.len() <= MAX_DEPTH && !path.contains(&shared.node_id)
 }
 
 /// Returns whether the peer with `status` can be this node's parent.
-fn is_eligible_parent(shared: &Shared, status: &PeerStatus) -> bool {
+fn is_eligible_parent(shared: &NetworkState, status: &PeerStatus) -> bool {
     status.has_vacancy && is_usable_subtree(shared, status)
 }
 
 /// Returns whether the peer with `status`, or a node below it, could be this node's parent.
-pub(crate) fn is_usable_subtree(shared: &Shared, status: &PeerStatus) -> bool {
+pub(crate) fn is_usable_subtree(shared: &NetworkState, status: &PeerStatus) -> bool {
     let certified_height = shared.verifier.get_certified_height();
     !status.path.is_empty()
         && is_acyclic_path(shared, &status.path)
@@ -55,7 +55,7 @@ pub(crate) fn is_usable_subtree(shared: &Shared, status: &PeerStatus) -> bool {
 /// The peer does not have `excluded_id` on its path.
 pub(super) async fn find_parent<E: Runtime>(
     context: &E,
-    shared: &Arc<Shared>,
+    shared: &Arc<NetworkState>,
     excluded_id: Option<NodeId>,
 ) -> Peer<E> {
     let search = |includes_suspended, timeout| {
@@ -90,7 +90,7 @@ pub(super) async fn find_parent<E: Runtime>(
 
 async fn search_parent<E: Runtime>(
     context: &E,
-    shared: &Arc<Shared>,
+    shared: &Arc<NetworkState>,
     excluded_id: Option<NodeId>,
     includes_suspended: bool,
     timeout: Duration,
@@ -125,7 +125,7 @@ async fn search_parent<E: Runtime>(
 
 /// Returns the addresses for one round of a search, and marks them as `visited`.
 fn choose_addresses(
-    shared: &Shared,
+    shared: &NetworkState,
     round: usize,
     referrals: &mut Vec<(usize, String)>,
     visited: &mut BTreeSet<String>,
@@ -156,7 +156,7 @@ fn choose_addresses(
 /// Connects to all `addresses` at once, and returns the first peer and those that closely follow it.
 async fn connect_to_nearest<E: Runtime>(
     context: &E,
-    shared: &Arc<Shared>,
+    shared: &Arc<NetworkState>,
     addresses: &[String],
     timeout: Duration,
 ) -> Vec<Peer<E>> {
@@ -181,7 +181,7 @@ async fn connect_to_nearest<E: Runtime>(
 }
 
 pub(super) fn select_referrals(
-    shared: &Shared,
+    shared: &NetworkState,
     status: PeerStatus,
 ) -> impl Iterator<Item = (usize, String)> {
     let mut referrals = status.referrals;
@@ -211,7 +211,7 @@ pub(super) fn select_referrals(
 /// Returns whether `peer` is eligible and has accepted this node as its child.
 pub(super) async fn subscribe_to_peer<E: Runtime>(
     context: &E,
-    shared: &Shared,
+    shared: &NetworkState,
     peer: &mut Peer<E>,
 ) -> bool {
     if !is_eligible_parent(shared, &peer.status) {

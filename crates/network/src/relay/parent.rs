@@ -18,7 +18,7 @@ use crate::error::PeerError;
 use crate::message::{Message, NodeId};
 use crate::peer::Peer;
 use crate::runtime::{Runtime, run_computation};
-use crate::shared::{Shared, VIOLATION_SUSPENSION_TICKS};
+use crate::shared::{NetworkState, VIOLATION_SUSPENSION_TICKS};
 
 /// Three missed heartbeats.
 const PARENT_TIMEOUT: Duration = Duration::from_millis(1750);
@@ -29,7 +29,11 @@ const MAX_PATHLESS_HEARTBEATS: u32 = 8;
 const SEARCH_DELAY: Duration = Duration::from_millis(20);
 
 /// Keeps the node attached to a parent whenever it is not a producer.
-pub(crate) async fn follow_parents<E: Runtime>(context: E, shared: Arc<Shared>, host: impl Host) {
+pub(crate) async fn follow_parents<E: Runtime>(
+    context: E,
+    shared: Arc<NetworkState>,
+    host: impl Host,
+) {
     let mut local = shared.local.clone();
     while local.wait_for(|local| !local.is_producer).await.is_ok() {
         let following = async {
@@ -58,7 +62,7 @@ pub(crate) async fn follow_parents<E: Runtime>(context: E, shared: Arc<Shared>, 
 /// Follows `parent` until another peer has accepted this node, or the connection fails.
 async fn follow_parent<E: Runtime>(
     context: &E,
-    shared: &Arc<Shared>,
+    shared: &Arc<NetworkState>,
     host: &impl Host,
     parent: Peer<E>,
 ) -> Option<Peer<E>> {
@@ -93,7 +97,7 @@ async fn follow_parent<E: Runtime>(
 /// Returns the first peer that accepts this node as a result of `commands`.
 async fn execute_commands<E: Runtime>(
     context: &E,
-    shared: &Arc<Shared>,
+    shared: &Arc<NetworkState>,
     parent_address: &str,
     mut commands: mpsc::Receiver<ParentCommand>,
 ) -> Option<Peer<E>> {
@@ -116,7 +120,7 @@ async fn execute_commands<E: Runtime>(
 /// full and clearly nearer than the parent, a vacancy below it serves as well.
 async fn move_to_subtree<E: Runtime>(
     context: &E,
-    shared: &Arc<Shared>,
+    shared: &Arc<NetworkState>,
     parent_address: &str,
     mut address: String,
 ) -> Option<Peer<E>> {
@@ -145,7 +149,7 @@ async fn move_to_subtree<E: Runtime>(
 /// Returns a new parent whose path avoids `excluded_id`, and suspends the current one.
 async fn replace_parent<E: Runtime>(
     context: &E,
-    shared: &Arc<Shared>,
+    shared: &Arc<NetworkState>,
     excluded_id: Option<NodeId>,
     reason: &str,
 ) -> Peer<E> {
@@ -161,7 +165,7 @@ async fn replace_parent<E: Runtime>(
 /// returns if that accepts the node first.
 async fn receive_messages<E: Runtime>(
     context: &E,
-    shared: &Arc<Shared>,
+    shared: &Arc<NetworkState>,
     host: &impl Host,
     parent_name: &str,
     clock: &PingClock<'_, E>,
@@ -225,7 +229,7 @@ async fn receive_messages<E: Runtime>(
 }
 
 /// Verifies and relays `frame` if it holds blocks. Returns any other message.
-fn relay_frame(shared: &Shared, frame: Bytes) -> Result<Option<Message>, PeerError> {
+fn relay_frame(shared: &NetworkState, frame: Bytes) -> Result<Option<Message>, PeerError> {
     let blocks = match Message::from_frame(&frame)? {
         Message::Blocks(blocks) => blocks,
         message => return Ok(Some(message)),

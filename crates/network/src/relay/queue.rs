@@ -9,7 +9,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::connection::{FRAGMENT_BYTES, FrameWriter};
 use crate::error::PeerError;
 use crate::runtime::Runtime;
-use crate::shared::Shared;
+use crate::shared::NetworkState;
 
 const MAX_COALESCED_BYTES: usize = FRAGMENT_BYTES / 2;
 
@@ -73,7 +73,7 @@ impl FrameQueueReceiver {
     pub(crate) async fn send_frames<E: Runtime>(
         mut self,
         context: &E,
-        shared: &Shared,
+        shared: &NetworkState,
         peer_name: &str,
         mut writer: FrameWriter<E>,
     ) -> Result<(), PeerError> {

@@ -13,13 +13,13 @@ use crate::error::PeerError;
 use crate::message::{Message, NodeId};
 use crate::peer::{HANDSHAKE_TIMEOUT, Peer};
 use crate::runtime::Runtime;
-use crate::shared::{Shared, TICK};
+use crate::shared::{NetworkState, TICK};
 
 /// The mean pause after a root has declined or failed.
 const RETRY_DELAY: Duration = Duration::from_secs(10);
 
 /// Opens a shortcut whenever the node has forwarded transactions through a follower.
-pub(crate) async fn maintain_shortcut<E: Runtime>(context: E, shared: Arc<Shared>) {
+pub(crate) async fn maintain_shortcut<E: Runtime>(context: E, shared: Arc<NetworkState>) {
     loop {
         shared.forwarding_signal.notified().await;
         let root = shared.tree.lock().get_distant_root();
@@ -39,7 +39,7 @@ pub(crate) async fn maintain_shortcut<E: Runtime>(context: E, shared: Arc<Shared
 /// Returns `Ok` once the producer at `address` is no longer the node's root.
 async fn use_shortcut<E: Runtime>(
     context: &E,
-    shared: &Arc<Shared>,
+    shared: &Arc<NetworkState>,
     root_id: NodeId,
     address: &str,
 ) -> Result<(), PeerError> {

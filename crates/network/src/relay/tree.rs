@@ -38,7 +38,7 @@ struct Parent {
     commands: mpsc::Sender<ParentCommand>,
 }
 
-struct Shortcut {
+struct RootConnection {
     root_id: NodeId,
     address: String,
     uplink: Uplink,
@@ -63,7 +63,7 @@ pub(crate) struct Tree {
     parent_generation: u64,
     damper: ChangeDamper,
     /// While it is present, transactions take it instead of the connection to the parent.
-    shortcut: Option<Shortcut>,
+    shortcut: Option<RootConnection>,
     uplink_generation: u64,
     children: BTreeMap<u64, Child>,
     /// The shortcuts of deeper followers. They share their keys with `children`.
@@ -294,7 +294,7 @@ impl Tree {
     ) -> FrameQueueReceiver {
         let (uplink, frames) = Uplink::new(round_trip);
         let address = address.to_owned();
-        self.shortcut = Some(Shortcut {
+        self.shortcut = Some(RootConnection {
             root_id,
             address,
             uplink,
@@ -456,7 +456,7 @@ impl Tree {
             self.send_parent_heartbeat();
         }
         // A shortcut outlives the search for a parent, so that transactions keep flowing.
-        let is_obsolete = |shortcut: &mut Shortcut| match self.path[..] {
+        let is_obsolete = |shortcut: &mut RootConnection| match self.path[..] {
             [] => false,
             [root_id, _, _, ..] => root_id != shortcut.root_id,
             _ => true,

@@ -19,7 +19,7 @@ use crate::error::PeerError;
 use crate::message::Message;
 use crate::peer::{MAX_ROUND_TRIP, Peer, RESPONSE_TIMEOUT};
 use crate::runtime::{Runtime, run_computation};
-use crate::shared::Shared;
+use crate::shared::NetworkState;
 use crate::{Host, PrunedPeer, SnapshotPolicy};
 
 const CATCH_UP_TICK: Duration = Duration::from_millis(250);
@@ -72,7 +72,7 @@ type OperationFuture<E> = Abortable<BoxFuture<'static, (String, OperationResult<
 /// One catch-up, from its first connection until the node has every certified block.
 pub(super) struct CatchUp<E: Runtime> {
     context: Arc<E>,
-    shared: Arc<Shared>,
+    shared: Arc<NetworkState>,
     /// The certified height from which a snapshot is preferred to blocks.
     snapshot_height: Option<u64>,
     schedule: Schedule,
@@ -92,7 +92,7 @@ pub(super) struct CatchUp<E: Runtime> {
 }
 
 impl<E: Runtime> CatchUp<E> {
-    pub(super) fn new(context: E, shared: Arc<Shared>, snapshot_height: Option<u64>) -> Self {
+    pub(super) fn new(context: E, shared: Arc<NetworkState>, snapshot_height: Option<u64>) -> Self {
         let mut is_requested = false;
         (shared.sync).send_modify(|sync| is_requested = sync.take_catch_up_request());
         Self {
@@ -403,7 +403,7 @@ impl<E: Runtime> CatchUp<E> {
 /// Requests `range` from `peer` and verifies the response.
 async fn fetch_range<E: Runtime>(
     context: Arc<E>,
-    shared: Arc<Shared>,
+    shared: Arc<NetworkState>,
     mut peer: Peer<E>,
     range: RangeInclusive<u64>,
     is_long_run: bool,

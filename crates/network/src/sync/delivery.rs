@@ -7,7 +7,7 @@ use super::catch_up::{CatchUp, CatchUpOutcome};
 use super::snapshot::download_snapshot;
 use super::state::FetchDecision;
 use crate::runtime::{Runtime, run_with_timeout};
-use crate::shared::Shared;
+use crate::shared::NetworkState;
 use crate::{Host, SnapshotPolicy};
 
 /// The time for which a certified block may still be in transit from the parent or the mesh.
@@ -17,7 +17,11 @@ const MAX_PREFERRED_SNAPSHOT_ATTEMPTS: u32 = 3;
 const DECLINED_SNAPSHOT_DELAY: Duration = Duration::from_secs(2);
 
 /// Delivers relayed blocks as they arrive, and fetches those that the relay has not supplied.
-pub(crate) async fn deliver_blocks<E: Runtime>(context: E, shared: Arc<Shared>, host: impl Host) {
+pub(crate) async fn deliver_blocks<E: Runtime>(
+    context: E,
+    shared: Arc<NetworkState>,
+    host: impl Host,
+) {
     let mut snapshot_attempt_count: u32 = 0;
     loop {
         let next_height = shared.get_next_height();
@@ -62,7 +66,11 @@ pub(crate) async fn deliver_blocks<E: Runtime>(context: E, shared: Arc<Shared>, 
 }
 
 /// Returns true once block `next_height` has to be fetched, or false if it may have arrived.
-async fn wait_for_missing_block(context: &impl Runtime, shared: &Shared, next_height: u64) -> bool {
+async fn wait_for_missing_block(
+    context: &impl Runtime,
+    shared: &NetworkState,
+    next_height: u64,
+) -> bool {
     let decide_fetch = || {
         let heights = (
             shared.get_applied_height(),

@@ -13,7 +13,7 @@ use crate::error::PeerError;
 use crate::message::{LENGTH_BYTES, Message};
 use crate::peer::{LARGE_RESPONSE_BYTES, Peer, RESPONSE_TIMEOUT};
 use crate::runtime::{Runtime, run_blocking, run_with_timeout};
-use crate::shared::Shared;
+use crate::shared::NetworkState;
 use crate::verifier::FinalityError;
 
 /// Each step must arrive within [`RESPONSE_TIMEOUT`]. It is larger than a header or a certificate.
@@ -24,7 +24,7 @@ const NOT_A_RUN: PeerError = PeerError::Unexpected("consecutive blocks from firs
 /// Returns the frame with the blocks from `first_height` to the next certificate, which is unverified.
 pub(super) async fn request_long_run<E: Runtime>(
     context: &E,
-    shared: &Shared,
+    shared: &NetworkState,
     peer: &mut Peer<E>,
     first_height: u64,
 ) -> Result<Bytes, PeerError> {

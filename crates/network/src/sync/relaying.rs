@@ -4,11 +4,11 @@ use meterchain_types::FinalBlock;
 
 use crate::SyncStatus;
 use crate::relay::Segment;
-use crate::shared::Shared;
+use crate::shared::NetworkState;
 
 /// Passes those of the verified `blocks` that are near the certified height to the children.
 /// Children that lack older ones fetch them by range.
-pub(crate) fn relay_newest_blocks(shared: &Shared, blocks: &[FinalBlock]) {
+pub(crate) fn relay_newest_blocks(shared: &NetworkState, blocks: &[FinalBlock]) {
     if shared.local.borrow().is_producer {
         return;
     }

@@ -13,7 +13,7 @@ use crate::error::PeerError;
 use crate::message::Message;
 use crate::peer::{MAX_ROUND_TRIP, Peer, RESPONSE_TIMEOUT};
 use crate::runtime::{Runtime, run_with_timeout};
-use crate::shared::Shared;
+use crate::shared::NetworkState;
 use crate::survey::survey_seeds;
 use crate::{Host, SnapshotInfo, SnapshotProgress, SyncStatus};
 
@@ -46,7 +46,7 @@ type ImportFailure = (Option<String>, PeerError);
 /// installed a snapshot decline.
 pub(super) async fn download_snapshot<E: Runtime>(
     context: &E,
-    shared: &Arc<Shared>,
+    shared: &Arc<NetworkState>,
     host: &impl Host,
     is_retry: bool,
 ) {
@@ -89,7 +89,7 @@ pub(super) async fn download_snapshot<E: Runtime>(
 /// the offers of the most frequent height.
 async fn collect_offers<E: Runtime>(
     context: &E,
-    shared: &Arc<Shared>,
+    shared: &Arc<NetworkState>,
     source_count: usize,
     min_producer_count: usize,
     seed_height: u64,
@@ -136,7 +136,7 @@ async fn collect_offers<E: Runtime>(
 
 async fn request_offer<E: Runtime>(
     context: &E,
-    shared: &Arc<Shared>,
+    shared: &Arc<NetworkState>,
     address: &str,
     seed_height: u64,
 ) -> Option<Offer<E>> {
@@ -180,7 +180,7 @@ async fn request_offer<E: Runtime>(
 /// Imports the manifest of the first of `offers`, with parts from all of them. Returns its height.
 async fn import_snapshot<E: Runtime>(
     context: &E,
-    shared: &Arc<Shared>,
+    shared: &Arc<NetworkState>,
     host: &impl Host,
     offers: Vec<Offer<E>>,
 ) -> Result<u64, ImportFailure> {
@@ -219,7 +219,7 @@ async fn import_snapshot<E: Runtime>(
 /// is dropped, and its part is requested from another. So is a part that holds up all others.
 async fn import_parts<E: Runtime>(
     context: &E,
-    shared: &Arc<Shared>,
+    shared: &Arc<NetworkState>,
     host: &impl Host,
     SnapshotInfo { height, part_count }: SnapshotInfo,
     mut idle_peers: Vec<Peer<E>>,
@@ -290,7 +290,7 @@ async fn import_parts<E: Runtime>(
 
 async fn fetch_part<E: Runtime>(
     context: E,
-    shared: Arc<Shared>,
+    shared: Arc<NetworkState>,
     mut peer: Peer<E>,
     height: u64,
     index: u32,
@@ -316,7 +316,7 @@ async fn fetch_part<E: Runtime>(
 
 async fn fetch_message<E: Runtime>(
     context: &E,
-    shared: &Shared,
+    shared: &NetworkState,
     peer: &mut Peer<E>,
     request: Message,
     max_bytes: usize,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::PrunedPeer;
 use crate::address_book::Role;
-use crate::shared::Shared;
+use crate::shared::NetworkState;
 
 /// The connections that may be opened in a burst. One more is allowed per tick.
 const MAX_CONNECTION_TOKENS: u32 = 6;
@@ -37,7 +37,7 @@ impl SourceSelector {
     /// which keeps followers' catch-up away from the producers.
     pub(super) fn choose_address(
         &mut self,
-        shared: &Shared,
+        shared: &NetworkState,
         is_connected: impl Fn(&str) -> bool,
     ) -> Option<String> {
         let remaining_tokens = self.connection_tokens.checked_sub(1)?;

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use meterchain_leader::timing::{FORWARDING_LEAD, SLOT};
 use meterchain_types::Name;
+use meterchain_types::timing::{FORWARDING_LEAD, SLOT};
 
 use crate::peers::Mesh;
 use crate::progress::Progress;

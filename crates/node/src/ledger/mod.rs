@@ -18,12 +18,12 @@ use std::time::Duration;
 
 use meterchain_chain::{BlockError, BlockReplayer, Chain, ChainState, VerifiedEntries};
 use meterchain_consensus::{BuildTracker, Channel, Event, SkipReason};
-use meterchain_leader::timing::Now;
 use meterchain_mempool::Mempool;
 use meterchain_network::{Network, NetworkStatus};
 use meterchain_platform::{Clocks, NodeEvent, emit_event, report_progress};
 use meterchain_storage::HistoryStore;
 use meterchain_storage::snapshot::StagedSnapshot;
+use meterchain_types::timing::Now;
 use meterchain_types::{Block, Certificate, Hash, LocalFault, Name, get_encoded_length};
 use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{debug, warn};

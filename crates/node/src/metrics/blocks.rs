@@ -1,8 +1,8 @@
 //! Metrics of final blocks and of the bills in them.
 
 use meterchain_chain::ChainState;
-use meterchain_leader::timing::{EARLY_VOTE_TIME, get_time_until_slot};
 use meterchain_metering::FuelBand;
+use meterchain_types::timing::{EARLY_VOTE_TIME, get_time_until_slot};
 use meterchain_types::{Block, BlockEntry, Name, Outcome, get_block_time_us};
 use prometheus::{Histogram, IntCounter, IntCounterVec};
 

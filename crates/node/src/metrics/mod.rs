@@ -118,7 +118,13 @@ impl NodeMetrics {
             .inc();
     }
 
-    pub(crate) fn record_refusal(&self, code: &str) {
+    /// Counts a transaction that the API refused with `code`.
+    pub fn record_refusal(&self, code: &str) {
         self.refusals.with_label_values(&[code]).inc();
+    }
+
+    /// Returns the producers whose turns this node skips.
+    pub fn list_skipped_producers(&self) -> Option<Vec<meterchain_api::SkippedProducer>> {
+        self.turns.list_skipped_producers()
     }
 }

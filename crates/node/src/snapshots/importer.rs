@@ -12,8 +12,8 @@ use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::{LocalFault, decode};
 use tokio::sync::{Mutex, oneshot};
 
-use super::JobRunner;
-use crate::archive::{CatchUpSource, Restart, select_catch_up_source};
+use super::catch_up_source::{CatchUpSource, select_catch_up_source};
+use super::{JobRunner, Restart};
 use crate::mailbox::{LedgerMailbox, LedgerMessage};
 
 /// The searches that found no peer with the block after `height`.

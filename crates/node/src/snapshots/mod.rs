@@ -1,6 +1,8 @@
 //! Serves snapshots to peers and clients, and imports those of peers.
 
+mod catch_up_source;
 mod importer;
+mod restart;
 mod server;
 
 use std::sync::Arc;
@@ -10,8 +12,9 @@ use commonware_runtime::Spawner;
 use tokio::sync::oneshot;
 
 pub(crate) use self::importer::SnapshotImporter;
-pub use self::server::SnapshotServer;
-pub(crate) use self::server::{SnapshotRequests, SnapshotWriter, compute_required_free_bytes};
+pub use self::restart::Restart;
+pub(crate) use self::server::{SnapshotRequests, compute_required_free_bytes};
+pub use self::server::{SnapshotServer, SnapshotWriter};
 
 type Job = Box<dyn FnOnce() + Send>;
 

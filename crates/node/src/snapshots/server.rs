@@ -57,10 +57,13 @@ pub(crate) fn compute_required_free_bytes(config: &NodeConfig) -> u64 {
     }
 }
 
-pub(crate) struct Snapshot {
+/// A final state that is held for downloads.
+pub struct Snapshot {
+    /// The height of the state's block.
     pub height: u64,
+    /// The encoded manifest.
     pub manifest: Bytes,
-    pub is_installable: bool,
+    pub(crate) is_installable: bool,
     export: SnapshotExport,
 }
 
@@ -77,7 +80,7 @@ impl Lease {
     }
 }
 
-pub(crate) struct Request {
+pub struct Request {
     min_height: Option<u64>,
     reply: oneshot::Sender<anyhow::Result<Arc<Snapshot>>>,
 }
@@ -94,7 +97,8 @@ pub struct SnapshotServer {
 }
 
 impl SnapshotServer {
-    pub(crate) fn new(context: impl Spawner) -> (Self, SnapshotRequests) {
+    /// Returns the server, and the requests that [`SnapshotWriter::run`] answers.
+    pub fn new(context: impl Spawner) -> (Self, SnapshotRequests) {
         let (requests, receiver) = mpsc::channel(MAX_WAITING_REQUESTS);
         let read_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_READS));
         (
@@ -120,10 +124,8 @@ impl SnapshotServer {
         result.map_err(|error| error.to_string())
     }
 
-    pub(crate) async fn get_snapshot(
-        &self,
-        min_height: Option<u64>,
-    ) -> anyhow::Result<Arc<Snapshot>> {
+    /// Returns a snapshot of at least `min_height`, and renews its lease.
+    pub async fn get_snapshot(&self, min_height: Option<u64>) -> anyhow::Result<Arc<Snapshot>> {
         let (reply, result) = oneshot::channel();
         self.requests
             .try_send(Request { min_height, reply })
@@ -132,7 +134,8 @@ impl SnapshotServer {
         result.await?
     }
 
-    pub(crate) async fn read_part(&self, height: u64, index: u32) -> anyhow::Result<Bytes> {
+    /// Returns the part `index` of the snapshot at `height`.
+    pub async fn read_part(&self, height: u64, index: u32) -> anyhow::Result<Bytes> {
         let snapshot = self
             .leases_by_height
             .lock()
@@ -177,17 +180,23 @@ impl SnapshotServer {
 
 /// The task that takes the snapshots of a [`SnapshotServer`], one at a time.
 #[derive(Clone)]
-pub(crate) struct SnapshotWriter {
+pub struct SnapshotWriter {
+    /// The server that holds the snapshots.
     pub server: SnapshotServer,
+    /// The chain's id.
     pub chain_id: Hash,
+    /// The blocks that a snapshot includes.
     pub history: HistoryStore,
+    /// The directory of the snapshots' files.
     pub files: Arc<dyn FileSystem>,
     /// See [`compute_required_free_bytes`].
     pub min_free_bytes: u64,
+    /// The state after the last final block.
     pub final_state: watch::Receiver<ChainState>,
 }
 
 impl SnapshotWriter {
+    /// Answers `requests`, and ends the leases that have expired.
     pub async fn run(self, clock: impl Clock, requests: SnapshotRequests) {
         futures::join!(
             self.clone().expire_leases(&clock),

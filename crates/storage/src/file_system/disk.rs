@@ -2,15 +2,9 @@
 
 use std::{
     fs, io,
-    num::NonZeroU64,
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
-
-use meterchain_platform::injected_faults::SYNC_LIMIT;
-use rustix::fs::{Advice, fadvise};
-use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 use super::{File, FileSystem};
 
@@ -87,55 +81,6 @@ impl FileSystem for DiskFileSystem {
     fn get_available_bytes(&self) -> io::Result<u64> {
         let volume = rustix::fs::fstatvfs(&self.directory)?;
         Ok(volume.f_bavail.saturating_mul(volume.f_frsize))
-    }
-}
-
-impl File for fs::File {
-    fn get_length(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
-    }
-
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
-    }
-
-    fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
-        let length = buffer.len();
-        match preadv2(
-            self,
-            &mut [io::IoSliceMut::new(buffer)],
-            offset,
-            ReadWriteFlags::NOWAIT,
-        ) {
-            Ok(read_length) if read_length == length => Ok(true),
-            Ok(_) | Err(Errno::AGAIN) => {
-                fadvise(
-                    self,
-                    offset,
-                    NonZeroU64::new(length as u64),
-                    Advice::WillNeed,
-                )?;
-                Ok(false)
-            }
-            // Not every file system supports the flag.
-            Err(_) => meterchain_platform::measure_wait(|| self.read_exact_at(buffer, offset))
-                .map(|()| true),
-        }
-    }
-
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
-    }
-
-    fn truncate(&self, length: u64) -> io::Result<()> {
-        self.set_len(length)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        if let Some(duration) = SYNC_LIMIT.reserve(1) {
-            std::thread::sleep(duration);
-        }
-        self.sync_data()
     }
 }
 

@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
+use meterchain_archive::{ReadPattern, WriteMode};
 use meterchain_types::{Hash, LocalFault, SignedHeader};
 
 use super::HistoryStore;
@@ -17,14 +18,13 @@ use super::archive_link::{ArchiveLink, PACK_PREFIX, get_key};
 use super::error::{HistoryError, Result};
 use super::pack::Pack;
 use super::record::RecordFile;
-use crate::archive::{ReadPattern, WriteMode};
 
 const PREFIX: &str = "abandoned/";
 
 /// The first abandoned height of a saved pack, and the id of its last block.
-type Mark = (u64, Hash);
+type AbandonedPackMarker = (u64, Hash);
 
-fn get_mark_key((height, id): Mark, suffix: impl std::fmt::Display) -> String {
+fn get_mark_key((height, id): AbandonedPackMarker, suffix: impl std::fmt::Display) -> String {
     format!("{PREFIX}{height:012}-{id}.{suffix}")
 }
 
@@ -34,7 +34,7 @@ fn is_revoked(revision: u32) -> bool {
 
 impl ArchiveLink {
     /// Returns the highest revision of each mark.
-    fn list_marks(&self) -> Result<BTreeMap<Mark, u32>> {
+    fn list_marks(&self) -> Result<BTreeMap<AbandonedPackMarker, u32>> {
         let names = self.archive.list_names(PREFIX, usize::MAX);
         let parse_name = |name: &String| {
             let (height, rest) = name.split_once('-')?;
@@ -61,7 +61,7 @@ impl ArchiveLink {
         Ok(valid_marks.map(|((height, id), _)| (id, height)).collect())
     }
 
-    fn write_revision(&self, mark: Mark, revision: u32) -> Result<()> {
+    fn write_revision(&self, mark: AbandonedPackMarker, revision: u32) -> Result<()> {
         let key = get_mark_key(mark, revision);
         (self.archive.write_empty_object(&key)).map_err(HistoryError::wrap_io("upload", &key))?;
         tracing::warn!("added {key} to the archive");
@@ -86,7 +86,7 @@ impl ArchiveLink {
         }
     }
 
-    fn copy_abandoned_pack(&self, pack: &Pack, mark: Mark) -> Result<()> {
+    fn copy_abandoned_pack(&self, pack: &Pack, mark: AbandonedPackMarker) -> Result<()> {
         let (key, height) = (get_mark_key(mark, "pack"), mark.0);
         let open_file =
             |key| RecordFile::new(key, self.archive.open_object(key, ReadPattern::Sequential));

@@ -2,12 +2,12 @@
 
 use std::sync::atomic::Ordering;
 
+use meterchain_archive::ReadPattern;
 use meterchain_types::LocalFault;
 
 use super::HistoryStore;
 use super::archive_link::ArchiveLink;
 use super::error::{HistoryError, Result};
-use crate::archive::ReadPattern;
 
 impl HistoryStore {
     /// Fails if a snapshot at `height` would make the archive's writer skip blocks, or if

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use meterchain_archive::ReadPattern;
 use meterchain_types::{FinalBlock, Hash, LocalFault, decode};
 
 use super::HistoryStore;
 use super::archive_link::{ArchiveLink, PACK_PREFIX, PARTIAL_PREFIX, get_key};
 use super::error::{self, HistoryError};
 use super::pack::Pack;
-use crate::archive::ReadPattern;
 use crate::snapshot::Manifest;
 
 /// How many manifests one search reads.

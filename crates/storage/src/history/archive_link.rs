@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use meterchain_archive::{Archive, ReadPattern};
 use meterchain_types::{Hash, LocalFault, MAX_LIFETIME_SLOTS};
 use parking_lot::Mutex;
 
@@ -16,7 +17,6 @@ use super::pack_ids::PackIds;
 use super::pack_range::{get_pack_name, parse_pack_name};
 use super::packing::PackCache;
 use super::record::RecordFile;
-use crate::archive::{Archive, ReadPattern};
 
 pub(super) const PACK_PREFIX: &str = "blocks/";
 /// Packs that lack their first blocks and found their key taken. Each is named after its first block.

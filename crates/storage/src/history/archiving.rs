@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
+use meterchain_archive::{ReadPattern, WriteMode};
 use meterchain_types::LocalFault;
 
 use super::HistoryStore;
@@ -13,7 +14,6 @@ use super::archive_link::{ArchiveLink, PACK_PREFIX, PARTIAL_PREFIX, get_key};
 use super::error::{HistoryError, Result};
 use super::pack::{Pack, write_pack};
 use super::record::RecordFile;
-use crate::archive::{ReadPattern, WriteMode};
 
 /// Recovery removes a file with this suffix.
 const MERGED_PACK_NAME: &str = "merged.tmp";

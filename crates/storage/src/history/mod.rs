@@ -35,6 +35,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use meterchain_archive::Archive;
 use meterchain_types::{Block, FinalBlock, Hash, LocalFault};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use serde::{Deserialize, Serialize};
@@ -51,7 +52,6 @@ pub use self::search::{HistoryCursor, HistoryFilter, HistoryPage, InvalidCursor}
 use self::segment::Segment;
 use self::tags::LogTags;
 pub use self::tags::TopicSource;
-use crate::archive::Archive;
 use crate::file_system::FileSystem;
 
 /// The disk limits of a [`HistoryStore`].

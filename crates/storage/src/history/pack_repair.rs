@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use meterchain_archive::ReadPattern;
 use meterchain_types::{FinalBlock, Hash, LocalFault};
 
 use super::HistoryStore;
@@ -12,7 +13,6 @@ use super::error::{HistoryError, Result};
 use super::pack::{Pack, write_pack};
 use super::pack_range::get_pack_name;
 use super::record::RecordFile;
-use crate::archive::ReadPattern;
 
 /// Recovery removes a file with this suffix.
 const REPAIRED_PACK_NAME: &str = "repaired.tmp";

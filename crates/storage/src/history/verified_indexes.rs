@@ -5,11 +5,12 @@
 
 use std::sync::Arc;
 
+use meterchain_archive::ReadPattern;
+
 use super::archive_link::ArchiveLink;
 use super::error::Result;
 use super::pack::{IndexDigests, Pack, PackIndex};
 use super::{HistoryStore, TopicSource};
-use crate::archive::ReadPattern;
 use crate::file_system::File;
 
 const FILE_NAME: &str = "archived-indexes";

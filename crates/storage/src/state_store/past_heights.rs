@@ -2,10 +2,8 @@
 //!
 //! Both stay on disk: a held checkpoint only delays the deletion of its segments.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::{Arc, Weak},
-};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
 
 use meterchain_state::{ChangeSet, Location, PageReader, PastState, State};
 use meterchain_types::LocalFault;
@@ -15,9 +13,9 @@ use parking_lot::Mutex;
 const CACHE_BYTES: usize = 64 << 20;
 
 /// The writes of one `apply` call of a final block.
-pub(super) struct BlockChanges(Mutex<Residence>);
+pub(super) struct BlockChanges(Mutex<ChangeSetLocation>);
 
-enum Residence {
+enum ChangeSetLocation {
     Unstored(Arc<ChangeSet>),
     Stored(Location, Weak<ChangeSet>),
 }
@@ -26,8 +24,8 @@ impl BlockChanges {
     /// Moves the changes out of memory, to the readable `location`.
     pub fn mark_stored(&self, location: Location) {
         let mut residence = self.0.lock();
-        if let Residence::Unstored(changes) = &*residence {
-            *residence = Residence::Stored(location, Arc::downgrade(changes));
+        if let ChangeSetLocation::Unstored(changes) = &*residence {
+            *residence = ChangeSetLocation::Stored(location, Arc::downgrade(changes));
         }
     }
 
@@ -37,8 +35,8 @@ impl BlockChanges {
         cache: &ChangeCache,
     ) -> Result<Arc<ChangeSet>, LocalFault> {
         match &mut *self.0.lock() {
-            Residence::Unstored(changes) => Ok(changes.clone()),
-            Residence::Stored(location, loaded) => loaded.upgrade().map_or_else(
+            ChangeSetLocation::Unstored(changes) => Ok(changes.clone()),
+            ChangeSetLocation::Stored(location, loaded) => loaded.upgrade().map_or_else(
                 || {
                     let changes = Arc::new(ChangeSet::from_bytes(reader.read_page(location)?));
                     *loaded = Arc::downgrade(&changes);
@@ -112,7 +110,7 @@ impl PastHeights {
 
     /// Adds the block after the last one.
     pub fn add_block(&mut self, height: u64, change_sets: Vec<Arc<ChangeSet>>) {
-        let convert = |changes| Arc::new(BlockChanges(Residence::Unstored(changes).into()));
+        let convert = |changes| Arc::new(BlockChanges(ChangeSetLocation::Unstored(changes).into()));
         (self.changes).insert(height, change_sets.into_iter().map(convert).collect());
     }
 
@@ -124,8 +122,8 @@ impl PastHeights {
             .range(start..)
             .take_while(|(block, _)| **block <= height);
         let get_unstored = |changes: &Arc<BlockChanges>| match &*changes.0.lock() {
-            Residence::Unstored(change_set) => Some((changes.clone(), change_set.clone())),
-            Residence::Stored(..) => None,
+            ChangeSetLocation::Unstored(change_set) => Some((changes.clone(), change_set.clone())),
+            ChangeSetLocation::Stored(..) => None,
         };
         blocks
             .flat_map(|(_, changes)| changes)

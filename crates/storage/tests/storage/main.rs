@@ -1,6 +1,5 @@
 //! Integration tests of the storage crate.
 
-mod archive_stores;
 mod history;
 mod snapshot;
 mod state_header;

@@ -12,7 +12,7 @@ use meterchain_chain::execution::{Environment, execute_transaction};
 use meterchain_chain::records::read_account;
 use meterchain_chain::{BlockReplayer, Chain, ChainState};
 use meterchain_metering::{FuelBand, Replayer, TimeRange};
-use meterchain_node::load_genesis;
+use meterchain_server::load_genesis;
 use meterchain_state::StateReader;
 use meterchain_types::{Block, BlockEntry, TransactionId};
 use serde_json::Value;

@@ -29,7 +29,7 @@ use self::rounds::Rounds;
 use self::tree::{BlockTree, TreeNode, Verdict};
 use super::LedgerStop;
 use crate::evidence::Divergence;
-use crate::mailbox::{Query, Question};
+use crate::mailbox::{Query, QueryKind};
 use crate::progress::Progress;
 use crate::wire::Round;
 
@@ -424,7 +424,7 @@ impl ForkChoice {
         let tasks = self.tree.list_replayable().filter_map(|(node, parent)| {
             let (block_id, round) = (node.block.id(), Round::of_header(&node.block.header));
             let is_verified = (self.queries.iter()).any(|query| {
-                query.block_id == block_id && matches!(query.question, Question::Verify(_))
+                query.block_id == block_id && matches!(query.question, QueryKind::Verify(_))
             });
             let is_required = self.list_endorsed_ids(turn).any(|id| {
                 (self.tree.walk_ancestry(&id)).any(|ancestor| ancestor.block.id() == block_id)
@@ -443,8 +443,8 @@ impl ForkChoice {
     /// Returns the awaited blocks that a quorum has replayed.
     fn list_endorsed_ids(&self, turn: Option<&ViewContext>) -> impl Iterator<Item = Hash> {
         let queried = self.queries.iter().map(|query| match &query.question {
-            Question::Verify(view) => view.parent_id,
-            Question::Certify(_) | Question::IsEpochBoundary => query.block_id,
+            QueryKind::Verify(view) => view.parent_id,
+            QueryKind::Certify(_) | QueryKind::IsEpochBoundary => query.block_id,
         });
         let certified = (self.certificates.values()).map(|certificate| certificate.block_id);
         queried

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use meterchain_consensus::ViewContext;
-use meterchain_leader::timing::{EARLY_VOTE_TIME, get_time_until_slot};
 use meterchain_platform::{NodeEvent, emit_event};
 use meterchain_types::SignedHeader;
+use meterchain_types::timing::{EARLY_VOTE_TIME, get_time_until_slot};
 
 use super::tree::{BlockTree, Verdict};
-use crate::mailbox::{Query, Question};
+use crate::mailbox::{Query, QueryKind};
 
 pub(super) enum Answer {
     Known(bool),
@@ -36,22 +36,22 @@ pub(super) fn evaluate_query(
         (None, None) => return Answer::AwaitingData,
     };
     match &query.question {
-        Question::IsEpochBoundary => Answer::Known(header.next_epoch.is_some()),
-        Question::Verify(view) if !is_built_for(header, view) => Answer::Known(false),
-        Question::Verify(_) if is_valid => {
+        QueryKind::IsEpochBoundary => Answer::Known(header.next_epoch.is_some()),
+        QueryKind::Verify(view) if !is_built_for(header, view) => Answer::Known(false),
+        QueryKind::Verify(_) if is_valid => {
             match get_time_until_slot(header.slot, now_us).checked_sub(EARLY_VOTE_TIME) {
                 Some(delay) if !delay.is_zero() => Answer::AwaitingClock(delay),
                 _ => Answer::Known(true),
             }
         }
-        Question::Certify(_) if is_valid && is_durable => {
+        QueryKind::Certify(_) if is_valid && is_durable => {
             emit_event(NodeEvent::BlockCertified {
                 block_id: query.block_id.0,
                 height: header.height,
             });
             Answer::Known(true)
         }
-        Question::Certify(_) if tree.get_node(&query.block_id).is_none() => {
+        QueryKind::Certify(_) if tree.get_node(&query.block_id).is_none() => {
             emit_event(NodeEvent::CertificationAwaitsFinalBlock);
             Answer::AwaitingData
         }
@@ -89,7 +89,7 @@ mod tests {
         let tree = BlockTree::new(chain.head, vec![block.header.clone()]);
         let query = Query {
             block_id: block.id(),
-            question: Question::Certify(Round::of_header(&block.header)),
+            question: QueryKind::Certify(Round::of_header(&block.header)),
             reply: oneshot::channel().0,
         };
         assert!(matches!(

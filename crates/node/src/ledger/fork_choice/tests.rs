@@ -2,7 +2,7 @@ use meterchain_testkit::TestChain;
 use tokio::sync::oneshot;
 
 use super::*;
-use crate::mailbox::Question;
+use crate::mailbox::QueryKind;
 
 type Branch = Vec<(FinalBlock, ChainState)>;
 
@@ -192,7 +192,7 @@ fn block_of_a_skipped_view_is_replayed_only_when_needed() {
     let (reply, _receiver) = oneshot::channel();
     let query = Query {
         block_id: block.id(),
-        question: Question::Certify(create_round(1)),
+        question: QueryKind::Certify(create_round(1)),
         reply,
     };
     let [mut queried, mut notarized] = [(); 2].map(|()| {

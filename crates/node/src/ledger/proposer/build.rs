@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use meterchain_chain::{BlockBuilder, ChainState};
-use meterchain_leader::capacity::{Allowance, Step};
-use meterchain_leader::scheduler::BlockRoom;
-use meterchain_leader::timing::{SEAL_LAG, STEP_TIME};
+use meterchain_leader::capacity::{Step, StepDecision};
+use meterchain_leader::scheduler::RemainingBudget;
 use meterchain_leader::turn::{BlockLimit, HashingSchedule, SizeLimits, compute_pause};
 use meterchain_mempool::Mempool;
 use meterchain_platform::{NodeEvent, emit_event};
+use meterchain_types::timing::{SEAL_LAG, STEP_TIME};
 use meterchain_types::{Block, BlockContext, Hash, LocalFault, Name};
 use tracing::{debug, warn};
 
@@ -149,8 +149,10 @@ impl Build {
             )
         };
         let end_time = match allowance {
-            Allowance::Execute(time) => start_time + time.min(time_until_seal.max(STEP_TIME / 2)),
-            Allowance::Wait(time) => {
+            StepDecision::Execute(time) => {
+                start_time + time.min(time_until_seal.max(STEP_TIME / 2))
+            }
+            StepDecision::Wait(time) => {
                 self.wait_reason = Some(BlockLimit::Replay);
                 return Ok(start_time + time);
             }
@@ -243,7 +245,7 @@ impl Build {
         if self.is_full() || self.limits.is_ahead_of_pace(usage, time_until_seal) {
             return Ok(false);
         }
-        let room = BlockRoom {
+        let room = RemainingBudget {
             time_until_seal,
             is_parent_final: self.mempool.get_final_height() >= self.parent_height,
             used_share: self.limits.compute_used_share(usage),

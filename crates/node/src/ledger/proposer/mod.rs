@@ -9,8 +9,8 @@ mod build;
 mod tests;
 
 use meterchain_consensus::ViewContext;
-use meterchain_leader::timing::{Now, PARENT_TIMEOUT};
 use meterchain_leader::turn::Schedule;
+use meterchain_types::timing::{Now, PARENT_TIMEOUT};
 use meterchain_types::{Hash, PublicKey};
 use tokio::sync::oneshot;
 

@@ -3,7 +3,7 @@ use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::Arc;
 
-use meterchain_storage::archive::{Archive, ObjectStore, WriteMode};
+use meterchain_archive::{Archive, ObjectStore, WriteMode};
 use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem};
 use meterchain_types::{FinalBlock, Hash, LocalFault};
 use parking_lot::Mutex;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meterchain_storage::archive::Archive;
+use meterchain_archive::Archive;
 use meterchain_storage::{HistoryStore, MemoryFileSystem};
 use meterchain_types::{Block, BlockHeader, FinalBlock, Hash, LocalFault, Signature, SignedHeader};
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meterchain_storage::archive::Archive;
+use meterchain_archive::Archive;
 use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem};
 use meterchain_types::{FinalBlock, Hash};
 

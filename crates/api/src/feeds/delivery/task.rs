@@ -1,0 +1,202 @@
+//! The task that hands out the notices of each block, in the order of heights.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use meterchain_types::{Block, Name, TransactionId};
+use tokio::task::yield_now;
+use tokio::time::timeout;
+
+use super::socket_retention::SocketRetention;
+use super::wake_queue::WakeQueue;
+use super::{Inbox, Interest, MAX_UNAPPLIED_BLOCK_COUNT, Registries, Subscriber};
+use crate::context::Context;
+use crate::queries::indexed_block::IndexedBlock;
+use crate::queries::postings::FilterField;
+
+/// Delivers each block when it is certified or applied, whichever comes first. It never returns.
+pub async fn deliver_blocks(context: Arc<Context>) {
+    let delivery = &context.delivery;
+    let (mut applied_height, mut status) = (delivery.get_height(), None);
+    // No inbox is woken before it has all of a block's notices, so each socket writes once.
+    let mut wakeups = WakeQueue::default();
+    let mut retention = SocketRetention::default();
+    loop {
+        let head = context.get_head();
+        let header = &head.chain_state.header;
+        if header.height > applied_height {
+            let heights = applied_height + 1..header.height + 1;
+            deliver_applied_blocks(&context, heights, header.slot, &mut wakeups);
+            applied_height = header.height;
+        }
+        while delivery.get_height() < applied_height + MAX_UNAPPLIED_BLOCK_COUNT
+            && let Some(block) = take_certified_block(&context)
+        {
+            deliver_block(&context, &block, false, &mut wakeups);
+        }
+        let retention_time = retention.compute_remaining_time(&context, &head);
+        let (is_stale, dismisses_sockets) = (head.is_stale(), retention_time.is_zero());
+        (delivery.dismisses_sockets).store(dismisses_sockets, Ordering::Release);
+        let new_status = (
+            is_stale,
+            dismisses_sockets,
+            head.may_be_abandoned(),
+            head.chain_state.epoch.protocol_version,
+        );
+        if status.replace(new_status) != Some(new_status) {
+            context.connections.notify_status_change();
+        }
+        let staleness_time = match is_stale {
+            false => Some(head.get_time_until_stale()),
+            true => (!dismisses_sockets).then_some(retention_time),
+        };
+        drop(head);
+        match staleness_time {
+            _ if wakeups.wake_batch() => yield_now().await,
+            Some(duration) => drop(timeout(duration, delivery.signal.notified()).await),
+            None => delivery.signal.notified().await,
+        }
+    }
+}
+
+fn deliver_applied_blocks(
+    context: &Context,
+    heights: Range<u64>,
+    slot: u64,
+    wakeups: &mut WakeQueue,
+) {
+    let blocks: Option<Vec<_>> = (heights.clone())
+        .map(|height| context.recent_blocks.get_block(height))
+        .collect();
+    for block in blocks.iter().flatten() {
+        deliver_block(context, block, true, wakeups);
+    }
+    let (delivery, has_gap) = (&context.delivery, blocks.is_none());
+    let registries = delivery.registries.lock();
+    // After a snapshot, or when blocks have left the cache, everyone searches for themselves.
+    if has_gap {
+        registries.mark_all_subscribers(&heights, wakeups);
+        (delivery.height).fetch_max(heights.end - 1, Ordering::Release);
+    }
+    for (id, inboxes) in registries.watchers.iter_entries() {
+        if has_gap || id.expiry_slot() < slot {
+            notify_watchers(inboxes, *id, true, wakeups);
+        }
+    }
+}
+
+/// Returns the block after the delivered height, if it is certified. A block with a deployment is
+/// delivered only once it is applied, because later receipts need its ABI.
+fn take_certified_block(context: &Context) -> Option<Arc<IndexedBlock>> {
+    let (delivery, height) = (&context.delivery, context.delivery.get_height() + 1);
+    let block = {
+        let mut blocks = delivery.certified_blocks.lock();
+        blocks.retain(|queued_height, _| *queued_height >= height);
+        blocks.remove(&height)?
+    };
+    // The relay verifies only the certificate, and a recovery can have abandoned this node's branch.
+    let head = context.get_head();
+    if head.has_diverged
+        || context.find_block_reference(&head, height - 1)?.id != block.header.parent_id
+        || list_system_actions(&block).any(|action| action.as_str() == "deploy")
+    {
+        return None;
+    }
+    if list_system_actions(&block).next().is_some() {
+        (delivery.system_call_height).store(height, Ordering::Release);
+    }
+    Some(context.recent_blocks.insert_block(&block))
+}
+
+fn list_system_actions(block: &Block) -> impl Iterator<Item = Name> {
+    (block.entries.iter())
+        .filter(|entry| entry.transaction.contract == Name::SYSTEM)
+        .map(|entry| entry.transaction.action)
+}
+
+fn deliver_block(
+    context: &Context,
+    block: &IndexedBlock,
+    is_applied: bool,
+    wakeups: &mut WakeQueue,
+) {
+    let (delivery, height) = (&context.delivery, block.block.header.height);
+    let is_new = height > delivery.get_height();
+    if is_new {
+        // Indexing can take milliseconds, so it is done before the lock. A failure recurs below.
+        let counts = delivery.registries.lock().subscriber_counts;
+        list_subscribed_fields(counts).for_each(|field| drop(block.get_postings(context, field)));
+    }
+    let registries = delivery.registries.lock();
+    if is_new {
+        registries.mark_subscribers(context, block, wakeups);
+        delivery.height.store(height, Ordering::Release);
+        (delivery.watcher_count).store(registries.watchers.get_key_count(), Ordering::Relaxed);
+    }
+    if !registries.watchers.is_empty() {
+        for id in (block.block.entries.iter()).map(|entry| entry.transaction.id()) {
+            notify_watchers(
+                registries.watchers.get_members(&id),
+                id,
+                is_applied,
+                wakeups,
+            );
+        }
+    }
+}
+
+fn list_subscribed_fields(
+    subscriber_counts: [usize; FilterField::ALL.len()],
+) -> impl Iterator<Item = FilterField> {
+    (FilterField::ALL.into_iter()).filter(move |field| subscriber_counts[*field as usize] > 0)
+}
+
+impl Registries {
+    fn mark_subscribers(&self, context: &Context, block: &IndexedBlock, wakeups: &mut WakeQueue) {
+        let height = block.block.header.height;
+        let heights = height..height + 1;
+        let mark_members = |interest: Interest, wakeups: &mut WakeQueue| {
+            mark_heights(self.subscribers.get_members(&interest), &heights, wakeups);
+        };
+        for field in list_subscribed_fields(self.subscriber_counts) {
+            match block.get_postings(context, field) {
+                Ok(postings) => {
+                    (postings.iter_keys()).for_each(|key| mark_members(Interest::Key(key), wakeups))
+                }
+                // Each subscriber then meets the fault itself, instead of missing an event.
+                Err(_) => self.mark_all_subscribers(&heights, wakeups),
+            }
+        }
+        mark_members(Interest::Height(height), wakeups);
+        mark_members(Interest::EveryBlock, wakeups);
+    }
+
+    fn mark_all_subscribers(&self, heights: &Range<u64>, wakeups: &mut WakeQueue) {
+        for (_, subscribers) in self.subscribers.iter_entries() {
+            mark_heights(subscribers, heights, wakeups);
+        }
+    }
+}
+
+fn notify_watchers(
+    inboxes: &[Arc<Inbox>],
+    id: TransactionId,
+    is_applied: bool,
+    wakeups: &mut WakeQueue,
+) {
+    for inbox in (inboxes.iter()).filter(|inbox| is_applied || inbox.accepts_unapplied) {
+        inbox.ids.lock().push(id);
+        wakeups.add_inbox(inbox, inboxes.len());
+    }
+}
+
+fn mark_heights(subscribers: &[Arc<Subscriber>], heights: &Range<u64>, wakeups: &mut WakeQueue) {
+    for subscriber in subscribers {
+        let mut marked_heights = subscriber.marked_heights.lock();
+        let marked = marked_heights.get_or_insert(heights.clone());
+        marked.end = marked.end.max(heights.end);
+        (subscriber.inbox.marked_height).fetch_max(marked.end - 1, Ordering::Relaxed);
+        wakeups.add_inbox(&subscriber.inbox, subscribers.len());
+    }
+}

@@ -1,0 +1,163 @@
+//! Hands a client's transactions to admission.
+
+use std::cell::LazyCell;
+use std::time::Duration;
+
+use meterchain_chain::ChainState;
+use meterchain_mempool::{AdmissionResult, Origin};
+use meterchain_models::{TransactionResult, TransactionStatus};
+use meterchain_types::{Refusal, SignedTransaction, TransactionId};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::caller::Caller;
+use crate::context::Context;
+use crate::error::{ApiError, ApiResult};
+use crate::feeds::transaction_tracker::{create_refused_result, create_result};
+use crate::http::consistency::MIN_HEIGHT_TIMEOUT;
+
+const MEMPOOL_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// The states that may answer a submission.
+#[derive(Clone, Copy)]
+pub struct MinHeights {
+    /// No older state admits a transaction.
+    pub admission: u64,
+    /// No older state refuses one.
+    pub refusal: u64,
+}
+
+/// Fails if the caller's transactions must be refused before they are decoded.
+pub fn check_submissions_allowed(caller: &Caller) -> ApiResult<()> {
+    let (context, now) = (&caller.context, Instant::now().into());
+    context.get_head().check_caught_up()?;
+    if (context.refusal_budget).should_shed_request(&caller.connection.last_refusal, now) {
+        (context.services.record_refusal)("overloaded");
+        return Err(ApiError::overloaded(
+            "the mempool has no room for this connection's transactions; retry later or at another node",
+        ));
+    }
+    Ok(())
+}
+
+/// Returns a result for each of `transactions`. One that may be final or expired is `unknown`.
+pub async fn admit_transactions(
+    caller: &Caller,
+    transactions: Vec<SignedTransaction>,
+    min_heights: MinHeights,
+) -> Vec<TransactionResult> {
+    let context = &*caller.context;
+    let ids: Vec<_> = transactions.iter().map(SignedTransaction::id).collect();
+    let was_stale = context.get_head().is_stale();
+    let is_behind = context.services.mempool.get_final_height() < min_heights.refusal;
+    let admissions = match is_behind {
+        true => Box::pin(submit_ahead_of_state(context, transactions, min_heights)).await,
+        false => submit_transactions(context, transactions).await,
+    };
+    let head = context.get_head();
+    let state = &head.chain_state;
+    // In a pool with room, the cause of `pending_limit` is the sender's allowance.
+    let is_nearly_full = LazyCell::new(|| context.services.mempool.is_nearly_full());
+    let mut capacity_refusal_count = 0;
+    let describe_admission = |(id, admission): (TransactionId, AdmissionResult)| match admission {
+        AdmissionResult::Pending => create_result(Some(id), TransactionStatus::Pending),
+        // Admission forgets an id at its expiry, and under overload does not look it up.
+        AdmissionResult::Refused(refusal)
+            if !matches!(refusal, Refusal::Expired { .. })
+                && !may_be_decided(context, state, &id) =>
+        {
+            capacity_refusal_count += u32::from(match refusal {
+                Refusal::MempoolFull {} => true,
+                Refusal::PendingLimit { .. } => *is_nearly_full,
+                _ => false,
+            });
+            let refusal = match refusal {
+                // Later blocks can already hold the sender's pending transactions.
+                Refusal::PendingLimit { .. } if was_stale || head.is_stale() => {
+                    Refusal::NotReady {}
+                }
+                refusal => refusal,
+            };
+            record_refusal(context, Some(id), refusal)
+        }
+        _ => create_result(Some(id), TransactionStatus::Unknown),
+    };
+    let results = (ids.into_iter().zip(admissions).map(describe_admission)).collect();
+    (context.refusal_budget).charge_refusals(
+        &caller.connection.last_refusal,
+        capacity_refusal_count,
+        Instant::now().into(),
+    );
+    results
+}
+
+/// Returns whether the transaction `id` may be final or expired in `state` or in a certified block.
+pub fn may_be_decided(context: &Context, state: &ChainState, id: &TransactionId) -> bool {
+    id.expiry_slot() <= state.header.slot
+        || state.history.contains(id)
+        || context
+            .find_certified_height(id, state.header.height)
+            .is_some()
+}
+
+pub fn record_refusal(
+    context: &Context,
+    id: Option<TransactionId>,
+    refusal: Refusal,
+) -> TransactionResult {
+    (context.services.record_refusal)(refusal.code());
+    create_refused_result(id, refusal.into())
+}
+
+async fn submit_transactions(
+    context: &Context,
+    transactions: Vec<SignedTransaction>,
+) -> Vec<AdmissionResult> {
+    let origin = match context.get_head().is_stale() {
+        true => Origin::StaleClient,
+        false => Origin::Client,
+    };
+    (context.services.admission.submit(transactions, origin)).await
+}
+
+/// Submits for a client that has seen a block which the mempool lacks. Nearly all transactions pass
+/// on the older state, so only the refused ones wait for the newer one.
+async fn submit_ahead_of_state(
+    context: &Context,
+    transactions: Vec<SignedTransaction>,
+    min_heights: MinHeights,
+) -> Vec<AdmissionResult> {
+    let not_ready = AdmissionResult::Refused(Refusal::NotReady {});
+    if !wait_for_mempool(context, min_heights.admission).await {
+        return vec![not_ready; transactions.len()];
+    }
+    let mut admissions = submit_transactions(context, transactions.clone()).await;
+    let depends_on_state = |admission: &AdmissionResult| match admission {
+        AdmissionResult::Refused(refusal) => !matches!(refusal, Refusal::MempoolFull {}),
+        _ => false,
+    };
+    let (refusals, retries): (Vec<_>, Vec<_>) = (admissions.iter_mut().zip(transactions))
+        .filter(|(admission, _)| depends_on_state(admission))
+        .unzip();
+    if !retries.is_empty() && min_heights.refusal > min_heights.admission {
+        let new_admissions = match wait_for_mempool(context, min_heights.refusal).await {
+            true => submit_transactions(context, retries).await,
+            false => vec![not_ready; retries.len()],
+        };
+        for (admission, new_admission) in refusals.into_iter().zip(new_admissions) {
+            *admission = new_admission;
+        }
+    }
+    admissions
+}
+
+/// Returns whether the mempool's state reaches `height` soon.
+async fn wait_for_mempool(context: &Context, height: u64) -> bool {
+    let wait = async {
+        context.wait_for_height(height).await;
+        // The mempool gets each block just after the head does.
+        while context.services.mempool.get_final_height() < height {
+            sleep(MEMPOOL_POLL_INTERVAL).await;
+        }
+    };
+    timeout(MIN_HEIGHT_TIMEOUT, wait).await.is_ok()
+}

@@ -1,0 +1,104 @@
+//! Selects the transactions of a subscription.
+
+use meterchain_types::{LocalFault, Name};
+use smallvec::SmallVec;
+
+use crate::context::Context;
+use crate::queries::indexed_block::IndexedBlock;
+use crate::queries::postings::{FilterField, FilterKey, Postings};
+
+/// This many candidates are checked without asking whether another field has fewer.
+const MAX_FEW_CANDIDATES: usize = 16;
+
+/// Selects the transactions that match every field that is set.
+pub struct TransactionFilter {
+    pub sender: Option<Name>,
+    /// The called contract, or one that emitted an event. With `event` or `topic`, the emitting one.
+    pub contract: Option<Name>,
+    pub action: Option<Name>,
+    pub event: Option<Name>,
+    pub topic: Option<String>,
+}
+
+impl TransactionFilter {
+    /// Returns the keys that every matching entry has, the most selective first.
+    pub fn list_keys(&self) -> SmallVec<[FilterKey; 5]> {
+        let get_value = |field| match field {
+            FilterField::Topic => self.topic.as_deref(),
+            FilterField::Sender => self.sender.as_ref().map(Name::as_str),
+            FilterField::Event => self.event.as_ref().map(Name::as_str),
+            FilterField::Action => self.action.as_ref().map(Name::as_str),
+            FilterField::Contract => self.contract.as_ref().map(Name::as_str),
+        };
+        (FilterField::ALL.into_iter())
+            .filter_map(|field| Some(FilterKey::new(field, get_value(field)?)))
+            .collect()
+    }
+
+    /// Returns the first index from `start_index` on whose entry matches.
+    pub fn find_match(
+        &self,
+        context: &Context,
+        block: &IndexedBlock,
+        start_index: usize,
+    ) -> Result<Option<usize>, LocalFault> {
+        let mut shortest: Option<(usize, &Postings, FilterKey)> = None;
+        for key in self.list_keys() {
+            let postings = block.get_postings(context, key.field)?;
+            let count = postings.iter_indexes(key, start_index).len();
+            if shortest.is_none_or(|(shortest_count, ..)| count < shortest_count) {
+                shortest = Some((count, postings, key));
+            }
+            if count <= MAX_FEW_CANDIDATES {
+                break;
+            }
+        }
+        let Some((_, postings, key)) = shortest else {
+            return Ok((start_index < block.block.entries.len()).then_some(start_index));
+        };
+        for index in postings.iter_indexes(key, start_index) {
+            if self.matches_entry(context, block, index)? {
+                return Ok(Some(index));
+            }
+        }
+        Ok(None)
+    }
+
+    fn matches_entry(
+        &self,
+        context: &Context,
+        block: &IndexedBlock,
+        index: usize,
+    ) -> Result<bool, LocalFault> {
+        let matches =
+            |expected: Option<Name>, actual: Name| expected.is_none_or(|name| name == actual);
+        let entry = &block.block.entries[index];
+        let call = &entry.transaction;
+        if !matches(self.sender, call.sender) || !matches(self.action, call.action) {
+            return Ok(false);
+        }
+        if self.event.is_none() && self.topic.is_none() && matches(self.contract, call.contract) {
+            return Ok(true);
+        }
+        for event in &entry.receipt.events {
+            if !matches(self.contract, event.contract) || !matches(self.event, event.name) {
+                continue;
+            }
+            let Some(topic) = &self.topic else {
+                return Ok(true);
+            };
+            let (head, slot) = (context.get_head(), block.block.header.slot);
+            let abi = (context.abis).load_receipt_abi(&head.chain_state, event.contract, slot)?;
+            let mut has_topic = false;
+            if let Some(abi) = abi {
+                abi.visit_topics(event.name.as_str(), &event.data, |value| {
+                    has_topic |= value == topic;
+                });
+            }
+            if has_topic {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,207 @@
+//! What every request goes through before and after its route.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::{Body, HttpBody, to_bytes};
+use axum::http::{Method, Request};
+use axum::response::{IntoResponse, Response};
+use hyper::body::Incoming;
+use meterchain_models::{Freshness, SOCKET_PATH};
+use tower::ServiceExt;
+
+use crate::caller::Caller;
+use crate::context::Context;
+use crate::error::{ApiError, ApiResult};
+use crate::final_head::FinalHead;
+use crate::http::consistency::{Requirements, parse_requirements, wait_for_head, write_headers};
+use crate::http::request_body::{REQUEST_OVERHEAD_BYTES, RequestBody, discard_body};
+use crate::http::request_scope::{RequestScope, ResponseFreshness};
+use crate::http::routes::{TRANSACTIONS_PATH, answer_submission};
+use crate::limits::{Connection, Lease, Resource};
+use crate::trusted_proxies::find_client_address;
+
+/// The most that an HTTP/2 client can send before the node reads it.
+pub const MAX_UNREAD_BYTES: u32 = 256 << 10;
+/// A larger successful response is a static file, or counts against the memory limit by itself.
+const MAX_UNLEASED_RESPONSE_BYTES: usize = 16 << 10;
+
+/// Answers the requests of one connection.
+pub struct Dispatcher {
+    pub context: Arc<Context>,
+    pub connection: Arc<Connection>,
+    pub peer: IpAddr,
+    pub router: Router,
+}
+
+impl Dispatcher {
+    pub async fn dispatch_request(self: Arc<Self>, request: Request<Incoming>) -> Response {
+        let lease = self
+            .connection
+            .acquire_lease(Resource::Bytes, REQUEST_OVERHEAD_BYTES);
+        let client = self.identify_client(&request);
+        let requirements = self.check_request(&request, client);
+        let is_submission =
+            request.method() == Method::POST && request.uri().path() == TRANSACTIONS_PATH;
+        let (mut response, freshness) = if is_submission
+            && let Ok(Requirements {
+                min_height: 0,
+                allows_stale,
+            }) = requirements
+        {
+            // Nearly all requests are these. The router would double their memory and their cost.
+            let (uri, body) = (request.uri().clone(), request.into_body());
+            let caller = Caller {
+                context: self.context.clone(),
+                connection: self.connection.clone(),
+                client,
+                allows_stale,
+            };
+            let answer = async {
+                let body = RequestBody::receive(&self.context, &self.connection, body).await?;
+                answer_submission(caller, uri, body).await
+            };
+            match answer.await {
+                Ok(response) => (response, None),
+                Err(error) => (
+                    Box::pin(lease_response(error.into_response(), lease)).await,
+                    None,
+                ),
+            }
+        } else {
+            Box::pin(self.route_request(request, client, requirements, lease)).await
+        };
+        let freshness = freshness.unwrap_or_else(|| self.context.get_head().get_freshness());
+        write_headers(&self.context, freshness, response.headers_mut());
+        response
+    }
+
+    fn identify_client(&self, request: &Request<Incoming>) -> IpAddr {
+        let proxies = &self.context.config.trusted_proxies;
+        if !self.connection.is_from_proxy {
+            return self.peer;
+        }
+        let client = find_client_address(proxies, self.peer, request.headers());
+        self.connection.set_client(client);
+        client
+    }
+
+    fn check_request(
+        &self,
+        request: &Request<Incoming>,
+        client: IpAddr,
+    ) -> ApiResult<Requirements> {
+        (self.context.rates).charge_requests(client, &self.connection.request_window, 1)?;
+        let mut requirements = parse_requirements(&self.context, request.headers())?;
+        // A socket has a parameter of its own, because browsers cannot set its headers.
+        let path = request.uri().path();
+        requirements.allows_stale |= !path.starts_with("/v1/") || path == SOCKET_PATH;
+        // Commands identify a node, and learn that it is not ready, from these paths.
+        let is_chain_data =
+            path.starts_with("/v1/") && !["/v1/status", "/v1/chain", SOCKET_PATH].contains(&path);
+        if is_chain_data && !self.connection.is_admin && self.context.get_head().may_be_abandoned()
+        {
+            requirements.allows_stale = false;
+        }
+        if !requirements.allows_stale {
+            self.context.get_head().check_fresh()?;
+        }
+        Ok(requirements)
+    }
+
+    /// Also returns the freshness of the head that the response was read from, if there is one.
+    async fn route_request(
+        &self,
+        mut request: Request<Incoming>,
+        client: IpAddr,
+        requirements: ApiResult<Requirements>,
+        mut lease: Lease,
+    ) -> (Response, Option<Freshness>) {
+        let header_bytes: usize = (request.headers().iter())
+            .map(|(name, value)| name.as_str().len() + value.len())
+            .sum();
+        let uri_bytes = request
+            .uri()
+            .path_and_query()
+            .map_or(0, |text| text.as_str().len());
+        lease.add_amount(header_bytes + uri_bytes);
+        let (response, freshness) =
+            match (self.create_scope(request.body(), client, requirements)).await {
+                Ok(scope) => {
+                    // A transaction's status is read when its wait ends.
+                    let is_wait = request.uri().path().starts_with(TRANSACTIONS_PATH);
+                    let freshness = scope.freshness.clone();
+                    request.extensions_mut().insert(scope);
+                    let Ok(response) = self.router.clone().oneshot(request).await;
+                    (response, freshness.take_recorded().filter(|_| !is_wait))
+                }
+                Err(error) => {
+                    discard_body(&self.connection, request.into_body());
+                    (error.into_response(), None)
+                }
+            };
+        (lease_response(response, lease).await, freshness)
+    }
+
+    async fn create_scope(
+        &self,
+        body: &Incoming,
+        client: IpAddr,
+        requirements: ApiResult<Requirements>,
+    ) -> ApiResult<RequestScope> {
+        let requirements = requirements?;
+        let head = self
+            .get_required_head(body, requirements.min_height)
+            .await?;
+        let freshness = ResponseFreshness::new(requirements.allows_stale);
+        freshness.record_head(&head)?;
+        Ok(RequestScope {
+            context: self.context.clone(),
+            connection: self.connection.clone(),
+            head,
+            client,
+            requirements,
+            freshness,
+        })
+    }
+
+    async fn get_required_head(
+        &self,
+        body: &Incoming,
+        min_height: u64,
+    ) -> ApiResult<Arc<FinalHead>> {
+        let head = self.context.get_head();
+        if head.chain_state.header.height >= min_height {
+            return Ok(head);
+        }
+        drop(head);
+        let unread_bytes = body
+            .size_hint()
+            .upper()
+            .unwrap_or(u64::MAX)
+            .min(MAX_UNREAD_BYTES.into());
+        let _lease = self
+            .connection
+            .acquire_lease(Resource::Bytes, unread_bytes as usize);
+        wait_for_head(&self.context, min_height).await
+    }
+}
+
+/// Keeps `lease` until `response` has been sent, unless it is a stream.
+async fn lease_response(response: Response, mut lease: Lease) -> Response {
+    if response.body().size_hint().exact().is_none() {
+        return response;
+    }
+    let (parts, body) = response.into_parts();
+    match to_bytes(body, usize::MAX).await {
+        Ok(bytes) => {
+            lease.add_amount(match parts.status.is_success() {
+                true => bytes.len().min(MAX_UNLEASED_RESPONSE_BYTES),
+                false => bytes.len(),
+            });
+            Response::from_parts(parts, Body::from(lease.attach_to(bytes)))
+        }
+        Err(error) => ApiError::internal(error).into_response(),
+    }
+}

@@ -1,0 +1,71 @@
+//! The state that a read's `height` parameter selects.
+
+use axum::http::StatusCode;
+use meterchain_storage::PastState;
+use serde_json::json;
+
+use crate::error::{ApiError, ApiResult};
+use crate::http::consistency::wait_for_head;
+use crate::http::request_scope::RequestScope;
+
+/// The contents after one final block.
+pub struct PinnedState {
+    pub height: u64,
+    pub slot: u64,
+    /// `None` for the head's state.
+    pub past: Option<PastState>,
+}
+
+/// Evaluates `$read` with `$state` bound to the `StateReader` that `$pinned` selects in `$scope`.
+macro_rules! read_pinned {
+    ($scope:expr, $pinned:expr, |$state:ident| $read:expr) => {
+        match (&$pinned.past, &$scope.head.chain_state.state) {
+            (Some($state), _) => $read,
+            (None, $state) => $read,
+        }
+    };
+}
+pub(crate) use read_pinned;
+
+impl RequestScope {
+    /// Checks that the node may answer from its state, and waits briefly for a `height` above the head.
+    pub async fn wait_for_state(mut self, height: Option<u64>) -> ApiResult<Self> {
+        self.head.check_caught_up()?;
+        if let Some(height) = height.filter(|height| *height > self.get_height()) {
+            self.head = wait_for_head(&self.context, height).await?;
+            self.freshness.record_head(&self.head)?;
+        }
+        Ok(self)
+    }
+
+    /// Returns the state at `height`, by default the head's. It may read the disk.
+    pub fn pin_state(&self, height: Option<u64>) -> ApiResult<PinnedState> {
+        let header = &self.head.chain_state.header;
+        let Some(height) = height.filter(|height| *height != header.height) else {
+            return Ok(PinnedState {
+                height: header.height,
+                slot: header.slot,
+                past: None,
+            });
+        };
+        let services = &self.context.services;
+        if let Some(past) = services.state_store.read_state_at(height)?
+            && let Some(header) = services.history.read_header(height)?
+        {
+            return Ok(PinnedState {
+                height,
+                slot: header.slot,
+                past: Some(past),
+            });
+        }
+        let first_height =
+            (services.state_store.get_first_readable_height()).unwrap_or(header.height);
+        let message = format!(
+            "this node keeps the state from height {first_height} on, not at height {height}; start again without `height`"
+        );
+        Err(
+            ApiError::new(StatusCode::GONE, "state_unavailable", message)
+                .with_details(json!({ "first_state_height": first_height })),
+        )
+    }
+}

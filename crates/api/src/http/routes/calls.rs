@@ -1,0 +1,154 @@
+//! Calls after a draw.
+
+use axum::http::StatusCode;
+use axum::response::Response;
+use meterchain_chain::records::{list_owed_calls, read_cancellation_height, read_owed_call};
+use meterchain_models::{CallInfo, OwedCall, OwedCallPage, schema};
+use meterchain_types::{CallId, Name};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use crate::error::{ApiError, ApiResult};
+use crate::http::extract::{PageLimit, Path, Query};
+use crate::http::request_scope::RequestScope;
+use crate::payload::Payload;
+use crate::queries::receipts::{FinalEntry, ReceiptDecoder};
+
+/// A page ends early once it has read this many records, or decoded this many bytes.
+const MAX_SCANNED_COUNT: usize = 1_024;
+const MAX_PAGE_BYTES: usize = 256 << 10;
+/// The number of records that are in memory at once.
+const SCAN_LENGTH: usize = 64;
+
+/// A call after a draw: its first attempt, and whether it is still owed
+#[utoipa::path(
+    get,
+    path = "/v1/calls/{id}",
+    operation_id = "getCall",
+    params(("id" = schema::CallId, Path)),
+    responses((status = OK, body = CallInfo))
+)]
+pub async fn get_call(scope: RequestScope, Path(id): Path<CallId>) -> ApiResult<Response> {
+    let scope = scope.wait_for_state(None).await?;
+    let expiry_slot = id.transaction_id().expiry_slot();
+    let reads_archive = scope.context.services.history.searches_archive(expiry_slot);
+    let read = move |scope: &RequestScope| Ok(Payload::from_json(&describe_call(scope, id)?));
+    scope.read_stored_payload(reads_archive, read).await
+}
+
+fn describe_call(scope: &RequestScope, id: CallId) -> ApiResult<CallInfo> {
+    let (context, head) = (&scope.context, &scope.head.chain_state);
+    let (history, transaction_id) = (&context.services.history, id.transaction_id());
+    let owed_call = read_owed_call(&head.state, &id)?;
+    // Whether a call of a later block is owed is not in this state yet.
+    let stored = (history.find_transaction(&transaction_id)?)
+        .filter(|stored| stored.height <= head.header.height);
+    let mut decoder = ReceiptDecoder::new(&context.abis, head);
+    let receipt = (stored.as_ref())
+        .and_then(|stored| decoder.decode_call(FinalEntry::from(stored), id.index()));
+    let (height, sender, debtor) = match (&owed_call, &stored) {
+        (Some(call), _) => (call.height, call.sender, call.debtor),
+        (None, Some(stored)) if receipt.is_some() => {
+            let transaction = &stored.entry.transaction;
+            (stored.height, transaction.sender, transaction.contract)
+        }
+        (None, None) if !history.covers_lifetime(transaction_id.expiry_slot())? => {
+            let subject = "the lifetime of the call's transaction";
+            return Err(ApiError::history_unavailable(
+                subject,
+                context.get_first_height()?,
+            ));
+        }
+        (None, _) => {
+            let message = format!("no final block holds the call {id}");
+            return Err(ApiError::new(
+                StatusCode::NOT_FOUND,
+                "unknown_call",
+                message,
+            ));
+        }
+    };
+    Ok(CallInfo {
+        id,
+        transaction_id,
+        height,
+        sender,
+        debtor,
+        is_owed: owed_call.is_some(),
+        is_cancelled: read_cancellation_height(&head.state, &id)?.is_some(),
+        receipt,
+    })
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct OwedCallFilter {
+    /// Only the calls that this contract owes.
+    #[param(value_type = Option<schema::Name>)]
+    debtor: Option<Name>,
+    /// Only the calls of this account's transactions.
+    #[param(value_type = Option<schema::Name>)]
+    sender: Option<Name>,
+    /// The `next_cursor` of the previous page.
+    #[param(value_type = Option<schema::CallId>)]
+    cursor: Option<CallId>,
+    #[serde(default)]
+    #[param(value_type = Option<u32>, minimum = 1, maximum = 1000)]
+    limit: PageLimit,
+}
+
+/// The calls after a draw that have failed and not succeeded since
+#[utoipa::path(
+    get,
+    path = "/v1/owed-calls",
+    operation_id = "listOwedCalls",
+    params(OwedCallFilter),
+    responses((status = OK, body = OwedCallPage))
+)]
+pub async fn list_owed(
+    scope: RequestScope,
+    Query(filter): Query<OwedCallFilter>,
+) -> ApiResult<Response> {
+    let scope = scope.wait_for_state(None).await?;
+    scope
+        .read_json(move |scope| read_page(scope, &filter))
+        .await
+}
+
+fn read_page(scope: &RequestScope, filter: &OwedCallFilter) -> ApiResult<OwedCallPage> {
+    let head = &scope.head.chain_state;
+    let mut decoder = ReceiptDecoder::new(&scope.context.abis, head);
+    let mut page = OwedCallPage {
+        height: head.header.height,
+        calls: Vec::new(),
+        next_cursor: filter.cursor,
+    };
+    for _ in 0..MAX_SCANNED_COUNT / SCAN_LENGTH {
+        let records = list_owed_calls(&head.state, page.next_cursor.as_ref(), SCAN_LENGTH)?;
+        let is_last_scan = records.len() < SCAN_LENGTH;
+        for (id, record) in records {
+            if page.calls.len() == filter.limit.0 || decoder.decoded_bytes > MAX_PAGE_BYTES {
+                return Ok(page);
+            }
+            page.next_cursor = Some(id);
+            if filter.debtor.is_none_or(|name| name == record.debtor)
+                && filter.sender.is_none_or(|name| name == record.sender)
+            {
+                // A retry runs the active code, so its ABI gives the arguments their meaning.
+                let (error_code, slot) = (Some(record.error_code), head.header.slot);
+                page.calls.push(OwedCall {
+                    call: decoder.summarize_call(id, &record.call, error_code, slot),
+                    height: record.height,
+                    sender: record.sender,
+                    debtor: record.debtor,
+                });
+            }
+        }
+        if is_last_scan {
+            page.next_cursor = None;
+            break;
+        }
+    }
+    Ok(page)
+}

@@ -1,0 +1,130 @@
+//! Contracts and their ABIs.
+
+use axum::response::Response;
+use meterchain_chain::records::{read_code, read_contract, read_storage_usage};
+use meterchain_models::{ContractInfo, Deployment, schema};
+use meterchain_types::Name;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::accounts::load_account;
+use super::openapi::Binary;
+use crate::error::{ApiError, ApiResult};
+use crate::http::extract::{Path, Query};
+use crate::http::pinned_state::read_pinned;
+use crate::http::request_scope::RequestScope;
+use crate::payload::Payload;
+use crate::queries::abi_cache::find_active_code_hash;
+
+const WASM: &str = "application/wasm";
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ContractOptions {
+    /// Read the state after this block, which must be one of the last ten minutes.
+    height: Option<u64>,
+}
+
+/// A contract's deployments and storage use
+#[utoipa::path(
+    get,
+    path = "/v1/contracts/{name}",
+    operation_id = "getContract",
+    params(("name" = schema::Name, Path, example = "arcade"), ContractOptions),
+    responses((status = OK, body = ContractInfo))
+)]
+pub async fn get_contract(
+    scope: RequestScope,
+    Path(name): Path<Name>,
+    Query(options): Query<ContractOptions>,
+) -> ApiResult<Response> {
+    let scope = scope.wait_for_state(options.height).await?;
+    scope
+        .read_json(move |scope| describe_contract(scope, name, options.height))
+        .await
+}
+
+fn describe_contract(
+    scope: &RequestScope,
+    name: Name,
+    height: Option<u64>,
+) -> ApiResult<ContractInfo> {
+    let pinned = scope.pin_state(height)?;
+    let record = read_pinned!(scope, pinned, |state| read_contract(state, &name))?
+        .ok_or_else(|| ApiError::unknown_contract(name))?;
+    let versions = record.versions.iter().map(|version| Deployment {
+        activation_slot: version.activation_slot,
+        code_hash: version.code_hash,
+    });
+    Ok(ContractInfo {
+        name,
+        height: pinned.height,
+        slot: pinned.slot,
+        code_hash: record
+            .get_active_version(pinned.slot)
+            .map(|version| version.code_hash),
+        versions: versions.collect(),
+        is_paused: record.is_paused,
+        storage_used_bytes: read_pinned!(scope, pinned, |state| read_storage_usage(state, &name))?,
+        storage_quota_bytes: load_account(scope, &pinned, name)?.storage_quota_bytes,
+    })
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct VersionSelector {
+    /// Select the deployment that is active in this slot. The default is the final slot.
+    slot: Option<u64>,
+}
+
+/// A contract's ABI, in the form that `docs/reference/abi.md` specifies
+#[utoipa::path(
+    get,
+    path = "/v1/contracts/{name}/abi",
+    operation_id = "getAbi",
+    params(("name" = schema::Name, Path, example = "arcade"), VersionSelector),
+    responses((status = OK, body = std::collections::BTreeMap<String, Value>))
+)]
+pub async fn get_abi(
+    scope: RequestScope,
+    Path(name): Path<Name>,
+    Query(version): Query<VersionSelector>,
+) -> ApiResult<Response> {
+    scope.head.check_caught_up()?;
+    let read = move |scope: &RequestScope| {
+        let head = &scope.head.chain_state;
+        scope.context.abis.load_active_abi(
+            &head.state,
+            name,
+            version.slot.unwrap_or(head.header.slot),
+        )
+    };
+    scope.read_json(read).await
+}
+
+/// A contract's module
+#[utoipa::path(
+    get,
+    path = "/v1/contracts/{name}/code",
+    operation_id = "getCode",
+    params(("name" = schema::Name, Path, example = "arcade"), VersionSelector),
+    // Some generators know only the generic binary type.
+    responses((status = OK, content((inline(Binary) = "application/wasm"), (inline(Binary) = "application/octet-stream"))))
+)]
+pub async fn get_code(
+    scope: RequestScope,
+    Path(name): Path<Name>,
+    Query(version): Query<VersionSelector>,
+) -> ApiResult<Response> {
+    scope.head.check_caught_up()?;
+    let read = move |scope: &RequestScope| {
+        let head = &scope.head.chain_state;
+        let code_hash =
+            find_active_code_hash(&head.state, name, version.slot.unwrap_or(head.header.slot))?
+                .ok_or_else(|| ApiError::unknown_contract(name))?;
+        Ok(Payload::new(WASM, read_code(&head.state, &code_hash)?))
+    };
+    scope.read_payload(read).await
+}

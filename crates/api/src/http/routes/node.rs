@@ -1,0 +1,73 @@
+//! Routes that describe the node and its chain.
+
+use axum::Json;
+use axum::response::Response;
+use meterchain_chain::records::read_epoch;
+use meterchain_models::{ChainInfo, ChainParameters, NodeStatus, Readiness};
+use meterchain_types::{
+    MAX_LIFETIME_SLOTS, PRECISION, PROTOCOL_VERSION, SLOT_DURATION_US, WINDOW_SLOTS,
+};
+
+use crate::error::ApiResult;
+use crate::http::request_scope::RequestScope;
+
+/// The latest final block, its staleness and the mempool's size
+#[utoipa::path(get, path = "/v1/status", operation_id = "getStatus", responses((status = OK, body = NodeStatus)))]
+pub async fn get_status(
+    RequestScope { context, head, .. }: RequestScope,
+) -> ApiResult<Json<NodeStatus>> {
+    let (services, header) = (&context.services, &head.chain_state.header);
+    let (freshness, mempool) = (head.get_freshness(), services.mempool.get_status());
+    Ok(Json(NodeStatus {
+        ready: !freshness.stale,
+        stale: freshness.stale,
+        age_ms: freshness.age_ms,
+        chain_id: services.chain.id(),
+        first_height: context.get_first_height()?,
+        final_height: header.height,
+        final_slot: header.slot,
+        final_block_id: header.id(),
+        state_root: header.state_root,
+        pending_count: mempool.pending_count as u64,
+        pending_bill_us: mempool.pending_bill_us,
+        producer_key: services.producer_key,
+        max_protocol_version: PROTOCOL_VERSION,
+        skipped_producers: (services.list_skipped_producers)(),
+        reachable_peers: (services.list_reachable_peers)(),
+        has_diverged: head.has_diverged,
+        version: env!("CARGO_PKG_VERSION").to_owned(),
+    }))
+}
+
+/// The chain id and the current producers and parameters
+#[utoipa::path(get, path = "/v1/chain", operation_id = "getChain", responses((status = OK, body = ChainInfo)))]
+pub async fn get_chain(scope: RequestScope) -> ApiResult<Response> {
+    scope.read_json(describe_chain).await
+}
+
+fn describe_chain(RequestScope { context, head, .. }: &RequestScope) -> ApiResult<ChainInfo> {
+    let epoch = &head.chain_state.epoch;
+    Ok(ChainInfo {
+        chain_id: context.services.chain.id(),
+        protocol_version: epoch.protocol_version,
+        epoch: epoch.epoch,
+        producers: epoch.producers.clone(),
+        parameters: ChainParameters {
+            epoch: epoch.parameters.clone(),
+            window_slots: WINDOW_SLOTS,
+            precision: PRECISION,
+            slot_duration_us: SLOT_DURATION_US,
+            max_lifetime_slots: MAX_LIFETIME_SLOTS,
+        },
+        next_epoch: read_epoch(&head.chain_state.state, epoch.epoch + 1)?,
+        is_devnet: context.services.is_devnet,
+    })
+}
+
+/// 200 if the node has caught up, and is neither stale nor shutting down, otherwise 503
+#[utoipa::path(get, path = "/health/ready", operation_id = "getReadiness", responses((status = OK, body = Readiness)))]
+pub async fn get_readiness(scope: RequestScope) -> ApiResult<Json<Readiness>> {
+    scope.context.check_not_draining()?;
+    scope.head.check_fresh()?;
+    Ok(Json(Readiness { ready: true }))
+}

@@ -1,0 +1,11 @@
+//! Reads of final blocks and state, and their caches and indexes.
+
+pub(crate) mod abi_cache;
+pub(crate) mod block_cache;
+pub(crate) mod branch_check;
+pub(crate) mod history_lookup;
+pub(crate) mod indexed_block;
+pub(crate) mod postings;
+pub(crate) mod receipts;
+pub(crate) mod topic_coverage;
+pub(crate) mod topic_source;

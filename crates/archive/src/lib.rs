@@ -1,0 +1,216 @@
+//! The archive: a directory or an S3 bucket that several nodes can share, with the packs and the
+//! snapshots of a chain. All calls block, and must not run on a thread of an async runtime.
+
+mod config;
+mod credentials;
+mod directory;
+mod object_file;
+mod retry;
+mod s3;
+mod s3_signer;
+mod timeout;
+
+use std::io::{self, Read};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use meterchain_platform::File;
+use meterchain_types::{Hash, LocalFault};
+
+pub use self::config::ArchiveConfig;
+use self::object_file::{FileReader, ObjectFile};
+use self::retry::{retry_request, retry_request_if};
+
+/// Above the largest snapshot manifest and part.
+const MAX_SNAPSHOT_OBJECT_BYTES: u64 = 256 << 20;
+const MANIFEST_PREFIX: &str = "snapshots/";
+/// The longest wait for a read, or for each part of a response.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 128 << 10;
+
+/// What a write does if its key exists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteMode {
+    /// It keeps the existing object, and succeeds.
+    Create,
+    /// It replaces the object.
+    Replace,
+}
+
+/// How much a read of an object fetches ahead.
+#[derive(Clone, Copy)]
+pub enum ReadPattern {
+    /// A few small parts, such as two headers.
+    Sparse,
+    /// Records at any offset.
+    Random,
+    /// The object from start to end.
+    Sequential,
+}
+
+/// Immutable objects under keys with slashes. A call that fails with
+/// [`io::ErrorKind::ResourceBusy`] is repeated.
+pub trait ObjectStore: Send + Sync + 'static {
+    /// Returns the bytes in `range`, which are fewer if the object ends before it does. Fails with
+    /// [`io::ErrorKind::NotFound`] if the object does not exist.
+    fn read_range(&self, key: &str, range: Range<u64>) -> io::Result<Vec<u8>>;
+    /// Stores the `length` bytes of `content` atomically and durably.
+    fn write_object(
+        &self,
+        key: &str,
+        content: Box<dyn Read + Send>,
+        length: u64,
+        mode: WriteMode,
+    ) -> io::Result<()>;
+    /// Returns the first `limit` names below `prefix`, which ends with a slash, in ascending order.
+    fn list_names(&self, prefix: &str, limit: usize) -> io::Result<Vec<String>>;
+}
+
+/// The part of an [`ObjectStore`] that belongs to one chain. Clones share the error count.
+#[derive(Clone)]
+pub struct Archive {
+    store: Arc<dyn ObjectStore>,
+    chain_id: Hash,
+    is_writable: bool,
+    error_count: Arc<AtomicU64>,
+}
+
+impl Archive {
+    /// Uses the keys of `store` below the chain's id. It sends no request.
+    pub fn new(store: Arc<dyn ObjectStore>, chain_id: Hash, is_writable: bool) -> Self {
+        Self {
+            store,
+            chain_id,
+            is_writable,
+            error_count: Arc::default(),
+        }
+    }
+
+    /// Returns whether this node writes to the archive.
+    pub fn is_writable(&self) -> bool {
+        self.is_writable
+    }
+
+    /// Returns the number of failed operations and damaged objects so far.
+    pub fn get_error_count(&self) -> u64 {
+        self.error_count.load(Ordering::Relaxed)
+    }
+
+    /// Counts a failure.
+    pub fn record_error(&self) {
+        self.error_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Returns the heights of the complete snapshots up to `max_height`, latest first. They can be
+    /// of an abandoned branch.
+    pub fn list_snapshots(&self, max_height: u64) -> Result<Vec<u64>, LocalFault> {
+        let names = self.list_names(MANIFEST_PREFIX, usize::MAX);
+        let names = names.map_err(|error| self.report_error("list", MANIFEST_PREFIX, error))?;
+        let parse_height = |name: &String| {
+            let height = name.parse().ok().filter(|height| *height <= max_height)?;
+            (format!("{MANIFEST_PREFIX}{name}") == get_snapshot_key(height, None)).then_some(height)
+        };
+        Ok(names.iter().rev().filter_map(parse_height).collect())
+    }
+
+    /// Returns the unverified part `index` of the snapshot at `height`, or with `None` its manifest.
+    pub fn read_snapshot_object(
+        &self,
+        height: u64,
+        index: Option<u32>,
+    ) -> Result<Bytes, LocalFault> {
+        let key = get_snapshot_key(height, index);
+        let full_key = self.qualify_key(&key);
+        retry_request(|| (self.store).read_range(&full_key, 0..MAX_SNAPSHOT_OBJECT_BYTES))
+            .map(Bytes::from)
+            .map_err(|error| self.report_error("read", &key, error))
+    }
+
+    /// Writes a part or the manifest, and reads it back. The manifest completes a snapshot.
+    pub fn write_snapshot_object(
+        &self,
+        height: u64,
+        index: Option<u32>,
+        content: Bytes,
+    ) -> Result<(), LocalFault> {
+        let key = get_snapshot_key(height, index);
+        let (full_key, length) = (self.qualify_key(&key), content.len() as u64);
+        let write_object = || {
+            let reader = Box::new(io::Cursor::new(content.clone()));
+            (self.store).write_object(&full_key, reader, length, WriteMode::Replace)
+        };
+        let read_object = || {
+            self.store
+                .read_range(&full_key, 0..MAX_SNAPSHOT_OBJECT_BYTES)
+        };
+        // Even a timeout is retried, because one failed part discards thousands of others.
+        let stored = retry_request_if(|_| true, write_object)
+            .and_then(|()| retry_request_if(|_| true, read_object))
+            .map_err(|error| self.report_error("write", &key, error))?;
+        if stored != content {
+            let error = io::Error::other("it differs from what was written");
+            return Err(self.report_error("verify", &key, error));
+        }
+        Ok(())
+    }
+
+    /// Returns the object `key` as a read-only file. It sends no request.
+    pub fn open_object(&self, key: &str, pattern: ReadPattern) -> Arc<dyn File> {
+        Arc::new(ObjectFile::new(
+            self.store.clone(),
+            self.qualify_key(key),
+            pattern,
+        ))
+    }
+
+    /// Stores the first `length` bytes of `file` as the object `key`.
+    pub fn write_file(
+        &self,
+        key: &str,
+        file: Arc<dyn File>,
+        length: u64,
+        mode: WriteMode,
+    ) -> io::Result<()> {
+        retry_request(|| {
+            let content = Box::new(FileReader::new(file.clone(), length));
+            (self.store).write_object(&self.qualify_key(key), content, length, mode)
+        })
+    }
+
+    /// Stores an object without content as `key`.
+    pub fn write_empty_object(&self, key: &str) -> io::Result<()> {
+        let key = self.qualify_key(key);
+        retry_request(|| {
+            (self.store).write_object(&key, Box::new(io::empty()), 0, WriteMode::Replace)
+        })
+    }
+
+    /// Returns the first `limit` names below `prefix`, in ascending order.
+    pub fn list_names(&self, prefix: &str, limit: usize) -> io::Result<Vec<String>> {
+        retry_request(|| self.store.list_names(&self.qualify_key(prefix), limit))
+    }
+
+    fn qualify_key(&self, key: &str) -> String {
+        format!("{}/{key}", self.chain_id)
+    }
+
+    fn report_error(&self, operation: &str, key: &str, error: io::Error) -> LocalFault {
+        self.record_error();
+        LocalFault::Archive(format!("cannot {operation} {key}: {error}"))
+    }
+}
+
+/// Returns the time that the transfer of `length` bytes may take.
+fn compute_upload_time(length: u64) -> Duration {
+    Duration::from_secs(length / MIN_UPLOAD_BYTES_PER_SECOND)
+}
+
+fn get_snapshot_key(height: u64, index: Option<u32>) -> String {
+    match index {
+        None => format!("{MANIFEST_PREFIX}{height:012}"),
+        Some(index) => format!("snapshot-parts/{height:012}/{index:06}"),
+    }
+}

@@ -1,0 +1,28 @@
+//! Runs a node as an operating-system process: its files, its data directory, its signals and the
+//! threads that keep its archive.
+
+mod archive;
+mod config_file;
+mod copy_detection;
+mod data_directory;
+mod disk_full;
+mod fault_controls;
+mod files;
+mod genesis_summary;
+mod import;
+mod network_keys;
+mod peer_probe;
+mod preflight;
+mod process;
+mod signals;
+mod voting_authorization;
+
+pub use archive::{ArchiveImport, import_from_archive};
+pub use config_file::load_config;
+pub use data_directory::DataDirectory;
+pub use fault_controls::{FaultControls, HardwareLimits};
+pub use files::{load_genesis, mask_keys, read_key_file, read_text_file, write_key_file};
+pub use import::{BlockImporter, run_on_worker_stack};
+pub use meterchain_network::SeedAnswer;
+pub use preflight::{check_config, check_key_is_private};
+pub use process::run_node;

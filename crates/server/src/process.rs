@@ -1,0 +1,300 @@
+//! Runs a node as an operating-system process, with real sockets, disks and clocks.
+
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use commonware_runtime::{Runner as _, Supervisor as _, tokio as runtime};
+use meterchain_api::{Api, Services};
+use meterchain_chain::ChainState;
+use meterchain_consensus::SteadyContext;
+use meterchain_crypto::ProducerKeys;
+use meterchain_node::{Node, NodeConfig, NodeListener, NodeResources};
+use meterchain_platform::{AllowAllPeers, Clocks, PeerFilter, WorkerPool};
+use meterchain_storage::snapshot::TrustAnchor;
+use meterchain_transport::{ProbeReply, bind_datagram_socket};
+use meterchain_types::{Block, FinalBlock, LocalFault};
+use tokio::net::TcpListener;
+use tracing::{info, warn};
+
+use crate::archive;
+use crate::data_directory::DataDirectory;
+use crate::disk_full::{diagnose_full_disk, install_panic_hook};
+use crate::fault_controls::FaultInjector;
+use crate::files::read_key_file;
+use crate::genesis_summary::GenesisSummary;
+use crate::import::run_on_worker_stack;
+use crate::network_keys::watch_network_keys;
+use crate::peer_probe::start_peer_probes;
+use crate::preflight::check_config;
+use crate::signals::{catch_hangups, handle_signals, is_terminating};
+
+const MAX_DEFAULT_WORKER_THREADS: usize = 16;
+const FAULT_CONTROLS_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+struct ApiListener(Api);
+
+impl NodeListener for ApiListener {
+    fn publish_final(&self, block: &FinalBlock, state: &ChainState) {
+        self.0.publish_final(block, state);
+    }
+
+    fn publish_certified(&self, block: &Block) {
+        self.0.publish_certified(block);
+    }
+
+    fn set_ready(&self, is_ready: bool) {
+        self.0.set_ready(is_ready);
+    }
+
+    fn report_divergence(&self) {
+        self.0.report_divergence();
+    }
+
+    fn report_conflict(&self) {
+        self.0.report_conflict();
+    }
+
+    fn set_branch_unknown(&self, is_unknown: bool) {
+        self.0.set_branch_unknown(is_unknown);
+    }
+
+    fn set_lagging(&self, is_lagging: bool) {
+        self.0.set_lagging(is_lagging);
+    }
+
+    fn set_isolated(&self, is_isolated: bool) {
+        self.0.set_isolated(is_isolated);
+    }
+
+    fn set_connected(&self, is_connected: bool) {
+        self.0.set_connected(is_connected);
+    }
+
+    fn set_mesh_check(&self, is_connected: Box<dyn Fn() -> bool + Send + Sync>) {
+        self.0.set_mesh_check(is_connected);
+    }
+
+    fn set_max_delay(&self, max_delay: Option<Duration>) {
+        self.0.set_max_delay(max_delay);
+    }
+}
+
+/// Runs a node until SIGTERM, SIGINT or a local fault. Its data needs no shutdown sequence.
+pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
+    let data_directory = config.data_directory.clone();
+    install_panic_hook(&data_directory);
+    catch_hangups()?;
+    // Once an upgrade has replaced the binary, this would name a deleted file.
+    let program = std::env::current_exe();
+    let result = run_runtime(config);
+    // Only a node that is starting can import from its archive.
+    if let Err(error) = &result
+        && let Some(LocalFault::Archive(_)) = error.downcast_ref()
+        && let Ok(program) = program
+    {
+        if is_terminating() {
+            return Ok(());
+        }
+        warn!("restarting: {error:#}");
+        let error = Command::new(program)
+            .args(std::env::args_os().skip(1))
+            .envs(meterchain_node::Restart::encode_request())
+            .exec();
+        warn!("cannot restart: {error}");
+    }
+    result.map_err(|error| match diagnose_full_disk(&data_directory) {
+        Some(message) => error.context(message),
+        None => error,
+    })
+}
+
+fn run_runtime(config: NodeConfig) -> anyhow::Result<()> {
+    // Huge pages triple an idle follower's private memory; see `journal/decisions/network/follower-memory.md`.
+    #[cfg(target_os = "linux")]
+    if config.producer.is_none()
+        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
+    {
+        warn!("cannot disable transparent huge pages: {error}");
+    }
+    let summary = GenesisSummary::load(&config)?;
+    check_config(&config, &summary.genesis)?;
+    let directory = DataDirectory::open(&config.data_directory, &summary.chain_id)?;
+    // The mesh would panic on this error without naming the address. A child process would hold
+    // this socket for a moment, so the check precedes the first compiler.
+    if let Some(address) = config
+        .producer
+        .as_ref()
+        .map(|producer| producer.listen_address)
+    {
+        std::net::TcpListener::bind(address)
+            .with_context(|| format!("cannot listen on producer.listen_address {address}"))?;
+    }
+    if config.producer.is_some() {
+        directory.guard_against_copies()?;
+    }
+    let thread_count = config.worker_threads.unwrap_or(
+        std::thread::available_parallelism()?
+            .get()
+            .min(MAX_DEFAULT_WORKER_THREADS),
+    );
+    archive::catch_up_at_startup(&config, &directory, thread_count);
+    let runtime_config = runtime::Config::new()
+        .with_worker_threads(thread_count.div_ceil(2).max(2))
+        .with_thread_stack_size(WorkerPool::STACK_BYTES)
+        .with_catch_panics(false)
+        .with_storage_directory(directory.get_consensus_path());
+    runtime::Runner::new(runtime_config).start(|context| {
+        serve_node(
+            SteadyContext::new(context, &directory.get_consensus_path()),
+            config,
+            summary,
+            &directory,
+            thread_count,
+        )
+    })
+}
+
+async fn serve_node(
+    context: SteadyContext<runtime::Context>,
+    config: NodeConfig,
+    mut summary: GenesisSummary,
+    directory: &DataDirectory,
+    thread_count: usize,
+) -> anyhow::Result<()> {
+    let resources = open_resources(&config, directory, thread_count, summary.genesis.is_devnet)?;
+    let (history, clocks) = (resources.history.clone(), resources.clocks.clone());
+    let (state_store, producer_key) = (resources.state_store.clone(), resources.get_producer_key());
+    let network_keys = resources.network_keys.clone();
+    let context = match config.producer.as_ref().zip(producer_key) {
+        Some((producer, key)) => {
+            let reply = ProbeReply {
+                producer_key: key.0,
+                network_keys: network_keys.clone(),
+            };
+            context.with_probe_reply(producer.listen_address, reply)
+        }
+        None => context,
+    };
+    if state_store.load_checkpoint()?.is_none() {
+        summary = summary.load_contents(&config)?;
+    }
+    let (chain_id, genesis) = (summary.chain_id, &summary.genesis);
+    let is_devnet = genesis.is_devnet;
+    let anchor = TrustAnchor {
+        chain_id,
+        epoch: genesis.create_epoch_config(),
+    };
+    let (keys, peer_filter) = (network_keys.clone(), resources.peer_filter.clone());
+    let repairer = archive::PackRepairer {
+        context: context.child("pack_repair"),
+        runtime: tokio::runtime::Handle::current(),
+        config: config.create_network_config(chain_id, keys, peer_filter, 0),
+        history: history.clone(),
+        anchor: anchor.clone(),
+    };
+    let repair_packs = || run_on_worker_stack(|| repairer.repair_at_startup());
+    let node = Node::open_chain(
+        &context,
+        config.clone(),
+        chain_id,
+        genesis,
+        resources,
+        &repair_packs,
+    )?;
+    summary.store(&config);
+    // Releases up to 0.3.0 recorded no chain, and a producer can join without `chain create`.
+    if let Some(producer) = &config.producer
+        && node.final_state().header.height > 0
+        && let Err(error) = directory.record_chain(&producer.key_file, &config.genesis_file)
+    {
+        warn!("{error:#}; add it yourself, so that `meterchain chain create` refuses this chain");
+    }
+
+    let (metrics, refusal_metrics) = (node.metrics.clone(), node.metrics.clone());
+    let (snapshots, turn_metrics) = (node.snapshots.clone(), node.metrics.clone());
+    let reachable_peers =
+        (config.producer.as_ref()).map(|producer| start_peer_probes(producer, &network_keys));
+    let services = Services {
+        read_snapshot: Arc::new(move |query| Box::pin(snapshots.clone().answer_query(query))),
+        chain: node.chain.clone(),
+        history: history.with_archive(),
+        state_store,
+        mempool: node.mempool.clone(),
+        admission: node.admission.clone(),
+        clocks,
+        render_metrics: Arc::new(move || metrics.render_text()),
+        record_refusal: Arc::new(move |code| refusal_metrics.record_refusal(code)),
+        list_skipped_producers: Arc::new(move || turn_metrics.list_skipped_producers()),
+        list_reachable_peers: Arc::new(move || Some(reachable_peers.as_ref()?.lock().clone())),
+        producer_key,
+        is_devnet,
+    };
+    let api = Api::new(config.api.clone(), services, node.final_state().clone());
+    repairer.start_thread()?;
+    archive::start_threads(&config, &history, &node.snapshots, &api, anchor)?;
+    let api_listener = TcpListener::bind(config.api_address)
+        .await
+        .with_context(|| format!("cannot listen on api_address {}", config.api_address))?;
+    info!(name = config.name, api_address = %config.api_address, height = node.final_state().header.height, "started");
+
+    tokio::select! {
+        biased;
+        result = handle_signals(&api) => result.context("cannot handle signals"),
+        result = node.run(context, Arc::new(ApiListener(api.clone()))) => result,
+        result = api.clone().serve(api_listener) => result.context("the HTTP API failed"),
+    }
+}
+
+fn open_resources(
+    config: &NodeConfig,
+    directory: &DataDirectory,
+    thread_count: usize,
+    is_devnet: bool,
+) -> anyhow::Result<NodeResources> {
+    let mut clocks = Clocks::system();
+    let mut peer_filter: Arc<dyn PeerFilter> = Arc::new(AllowAllPeers);
+    if let Some(path) = &config.fault_controls_file {
+        let injector = Arc::new(FaultInjector::open(path.clone())?);
+        clocks.wall = injector.clone();
+        peer_filter = injector.clone();
+        tokio::spawn(poll_fault_controls(injector));
+    }
+    let (history, state_store) = directory.open_stores(config)?;
+    let datagram_socket = config.producer.as_ref().and_then(|producer| {
+        let address = producer.listen_address;
+        bind_datagram_socket(address)
+            .inspect_err(|error| {
+                warn!("cannot listen on UDP {address}, so all traffic takes TCP: {error}")
+            })
+            .ok()
+    });
+    Ok(NodeResources {
+        datagram_socket,
+        network_keys: watch_network_keys(config.relay.network_key_file.clone(), is_devnet)?,
+        producer_keys: config
+            .producer
+            .as_ref()
+            .map(|producer| read_key_file(&producer.key_file))
+            .transpose()?
+            .map(ProducerKeys::from_seed),
+        history,
+        state_store,
+        snapshot_files: Arc::new(directory.open_snapshot_files()?),
+        clocks,
+        workers: WorkerPool::new(thread_count)?,
+        peer_filter,
+        evidence_directory: Some(directory.get_evidence_path()),
+    })
+}
+
+async fn poll_fault_controls(injector: Arc<FaultInjector>) {
+    loop {
+        tokio::time::sleep(FAULT_CONTROLS_POLL_INTERVAL).await;
+        if let Err(error) = injector.reload_controls() {
+            warn!("{error:#}");
+        }
+    }
+}
