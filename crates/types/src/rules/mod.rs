@@ -117,7 +117,7 @@ impl Rules {
         ..*Self::V2
     };
 
-    /// Protocol version 4.
+    /// Protocol version 4. It is released, so no value may change.
     pub const V4: &'static Self = &Self {
         version: 4,
         has_account_bases: true,
@@ -133,11 +133,18 @@ impl Rules {
         ..*Self::V3
     };
 
+    /// Protocol version 5.
+    pub const V5: &'static Self = &Self {
+        version: 5,
+        resources: Some(ResourceRules::V3),
+        ..*Self::V4
+    };
+
     /// The rules of [`PROTOCOL_VERSION`].
-    pub const LATEST: &'static Self = Self::V4;
+    pub const LATEST: &'static Self = Self::V5;
 
     /// Every version that this build implements, oldest first.
-    pub const ALL: [&'static Self; 4] = [Self::V1, Self::V2, Self::V3, Self::V4];
+    pub const ALL: [&'static Self; 5] = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5];
 
     /// Returns the rules of `version`, or `None` if this build does not implement it.
     pub fn find(version: u32) -> Option<&'static Self> {
