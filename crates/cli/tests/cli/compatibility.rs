@@ -14,7 +14,7 @@ use serde_json::Value;
 
 use crate::support::{TestDevnet, Workspace};
 
-const FORMAT_VERSIONS: [u32; 3] = [1, 2, 3];
+const FORMAT_VERSIONS: [u32; 4] = [1, 2, 3, 4];
 
 fn extract_archive(format_version: u32) -> Workspace {
     let workspace = Workspace::new();
@@ -125,8 +125,17 @@ fn archived_packs_serve_the_receipts_that_the_release_returned() {
 }
 
 #[test]
-fn archived_owed_calls_and_topics_are_kept() {
-    let devnet = check_archived_receipts(3, 27);
+fn owed_calls_and_topics_of_format_3_are_kept() {
+    check_archived_owed_calls(3);
+}
+
+#[test]
+fn owed_calls_and_topics_of_format_4_are_kept() {
+    check_archived_owed_calls(4);
+}
+
+fn check_archived_owed_calls(format_version: u32) {
+    let devnet = check_archived_receipts(format_version, 27);
     let mut responses = read_json_lines(&devnet, "responses.jsonl");
     for response in &mut responses {
         // Only a call's height is not that of the node's last block.
