@@ -50,6 +50,7 @@ const EVENT_COLUMNS: &[(&str, ColumnType)] = &[
     ("name", Text),
     ("data", Text),
     ("sponsor", Text),
+    ("event_index", Unsigned),
 ];
 
 #[derive(Clone, Copy)]
@@ -99,17 +100,20 @@ impl BlockSelection {
         subject: Subject,
         spool: &mut Spool,
     ) -> anyhow::Result<()> {
-        let (mut heights, last_id) = self.find_position(network, spool).await?;
         let columns = match subject {
             Subject::Receipts => RECEIPT_COLUMNS,
             Subject::Events => EVENT_COLUMNS,
         };
-        spool.set_columns(Vec::from_iter(columns.iter().map(|(name, column_type)| {
-            Column {
-                name: (*name).to_owned(),
-                column_type: *column_type,
-            }
-        })));
+        let spool_columns = Vec::from_iter(columns.iter().map(|(name, column_type)| Column {
+            name: (*name).to_owned(),
+            column_type: *column_type,
+        }));
+        // Another release can have started this export.
+        if spool.get_columns() != spool_columns {
+            spool.clear_rows()?;
+        }
+        let (mut heights, last_id) = self.find_position(network, spool).await?;
+        spool.set_columns(spool_columns);
         let step = (self.topic.as_ref()).map_or(1, |_| SEARCHED_BLOCK_COUNT);
         let end_height = heights.end;
         let mut batches = stream::iter(heights.clone().step_by(step as usize))
@@ -356,6 +360,9 @@ fn create_row(columns: &[(&str, ColumnType)], receipt: &Value, item: &Value) -> 
         "height" | "sender" | "sponsor" => receipt[name].clone(),
         "id" => item.get(name).unwrap_or(&receipt[name]).clone(),
         "failed_call_count" => item["failed_calls"].as_array().map_or(0, Vec::len).into(),
+        "event_index" => (receipt["events"].as_array())
+            .and_then(|events| events.element_offset(item))
+            .into(),
         // The transaction pays for its calls.
         "cpu_us" | "charged_us" => item.get(name).cloned().unwrap_or(json!(0)),
         // Bytes that do not match the ABI are in hex.
@@ -456,5 +463,20 @@ mod tests {
             json!([["aa", "ann", "executed", 9, 1], call_row])
         );
         assert_eq!(create_rows(&["--contract", "token"]), json!([call_row]));
+    }
+
+    #[test]
+    fn equal_events_have_distinct_rows_whose_index_does_not_depend_on_the_selection() {
+        let event = json!({ "contract": "game", "name": "won", "data": 1 });
+        let receipt = json!({ "id": "aa", "events": [{ "contract": "token" }, event, event] });
+        let command = BlockSelection::augment_args(Command::new("").no_binary_name(true));
+        let matches = command.get_matches_from(["--contract", "game"]);
+        let selection = BlockSelection::from_arg_matches(&matches).unwrap();
+        let items = selection.select_items(Subject::Events, &receipt);
+        let get_index = |item| create_row(EVENT_COLUMNS, &receipt, item).pop().unwrap();
+        assert_eq!(
+            Value::from_iter(items.into_iter().map(get_index)),
+            json!([1, 2])
+        );
     }
 }
