@@ -18,7 +18,7 @@ pub struct Report {
 
 #[derive(Serialize)]
 pub struct Trace {
-    /// The lowest and the highest bill that the fuel permits.
+    /// The lowest and the highest value of the meter that the fuel permits.
     pub floor_us: u64,
     pub ceiling_us: u64,
     pub host_calls: Vec<TracedCall>,
@@ -46,6 +46,30 @@ pub struct StateWrite {
     pub after: Value,
 }
 
+impl Report {
+    fn explain_bill(&self) -> String {
+        let Self { receipt, trace } = self;
+        let get_number = |field: &str| receipt[field].as_u64().unwrap_or(0);
+        let (bill_us, resource_us) = (get_number("cpu_us"), get_number("resource_us"));
+        let cause = match bill_us {
+            _ if bill_us > trace.ceiling_us.max(resource_us) => {
+                " The bill also collects resources that earlier calls left unpaid."
+            }
+            _ if bill_us < resource_us => " That exceeds the bill, which max_cpu_us limits.",
+            _ => "",
+        };
+        format!(
+            "The bill is the larger of the meter and the resource charge:\n  \
+             Its {} fuel permits a meter of {} to {} us.\n  \
+             Its bytes, {} cold keys and compilation give a resource charge of {resource_us} us.{cause}",
+            receipt["fuel"],
+            trace.floor_us,
+            trace.ceiling_us,
+            get_number("cold_key_count")
+        )
+    }
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { receipt, trace } = self;
@@ -68,8 +92,8 @@ impl fmt::Display for Report {
         }
         writeln!(
             formatter,
-            "\nThe replay reproduces this receipt. Its {} fuel permits a bill of {} to {} us.",
-            receipt["fuel"], trace.floor_us, trace.ceiling_us
+            "\nThe replay reproduces this receipt.\n{}",
+            self.explain_bill()
         )?;
         writeln!(formatter, "\nHost calls ({})", trace.host_calls.len())?;
         for call in &trace.host_calls {
@@ -109,5 +133,34 @@ impl fmt::Display for StateWrite {
         changed_fields.try_for_each(|(name, value)| {
             write!(formatter, "\n    {name}: {} -> {value}", before[name])
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn report_names_each_part_of_a_bill_above_the_fuel_band() {
+        let describe_bill = |cpu_us: u64| {
+            let receipt = json!({ "fuel": 80_000, "cpu_us": cpu_us, "resource_us": 900, "cold_key_count": 30 });
+            let trace = Trace {
+                floor_us: 2,
+                ceiling_us: 40,
+                host_calls: Vec::new(),
+                logs: Vec::new(),
+                writes: Vec::new(),
+            };
+            Report { receipt, trace }.to_string()
+        };
+        let text = describe_bill(900);
+        assert!(
+            text.contains("30 cold keys and compilation give a resource charge of 900 us.\n"),
+            "{text}"
+        );
+        assert!(describe_bill(950).contains("earlier calls left unpaid"));
+        assert!(describe_bill(500).contains("which max_cpu_us limits"));
     }
 }
