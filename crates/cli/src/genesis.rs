@@ -167,7 +167,7 @@ impl CreateOptions {
                 .iter()
                 .map(|key| {
                     check_key_is_private(Name::OPERATOR, &key.unverified_key)?;
-                    key.verify_possession().map(AccountKey::full)
+                    key.verify_for_operator().map(AccountKey::full)
                 })
                 .collect::<Result<_, _>>()?,
             threshold: self

@@ -26,7 +26,7 @@ pub struct KeyFile {
     /// Prints the public record of a producer with this name, for `genesis create` and `epoch schedule`
     #[arg(long, value_name = "NAME")]
     producer: Option<Name>,
-    /// Appends a proof of possession, with which every command detects a mistyped key
+    /// Prints the key in hex, with a proof of possession
     #[arg(long, conflicts_with = "producer")]
     proof: bool,
 }
@@ -41,8 +41,8 @@ impl KeyCommand {
         let keys = ProducerKeys::from_seed(read_key_file(&file.path)?);
         let text = match file.producer {
             Some(name) => return print_json(&ProducerRecord::new(name, &keys)),
-            None if file.proof => KeyText::from_secret_key(keys.signing_key()).to_string(),
-            None => keys.signing_key().public_key().to_string(),
+            None if file.proof => KeyText::with_proof(keys.signing_key()).to_string(),
+            None => KeyText::new(keys.signing_key().public_key()).to_string(),
         };
         output.print_result(&json!({ "public_key": text }), &text)
     }

@@ -4,11 +4,15 @@ use std::fmt;
 use std::str::FromStr;
 
 use anyhow::{Context, ensure};
+use bech32::primitives::decode::CheckedHrpstring;
+use bech32::{Bech32m, Hrp};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use meterchain_crypto::{ProducerKeys, SecretKey, verify_signature};
 use meterchain_types::{Hash, Name, Producer, PublicKey, SeedKey, Signature, encode};
 use serde::{Deserialize, Serialize};
 
+const BECH32_PREFIX: Hrp = Hrp::parse_unchecked("mcpk");
+const UNCHECKED_PREFIX: &str = "hex:";
 const CHECKSUM_DOMAIN: &[u8] = b"meterchain/key-checksum/v1";
 /// Each bit doubles the time of `key generate`.
 const CHECKSUM_BITS: u32 = 10;
@@ -76,47 +80,72 @@ pub fn generate_seed(generator: &mut impl rand::CryptoRng) -> [u8; 32] {
     }
 }
 
-/// `PUBLIC_KEY`, or `PUBLIC_KEY:PROOF`, where the proof is the key's signature over itself.
+/// What shows that a key's text is not mistyped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum KeyCheck {
+    /// `mcpk1…`, whose bech32m checksum has been verified.
+    Bech32,
+    /// Bare hex, which must have the checksum of [`generate_seed`].
+    Generated,
+    /// `PUBLIC_KEY:PROOF`, where the proof is the key's signature over itself.
+    Proof(Signature),
+    /// `hex:PUBLIC_KEY`, with which a program declares that nobody has typed the key.
+    Unchecked,
+}
+
+/// A public key in an option or in an account list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct KeyText {
     pub unverified_key: PublicKey,
-    proof: Option<Signature>,
+    check: KeyCheck,
 }
 
 impl KeyText {
-    pub fn from_secret_key(key: &SecretKey) -> Self {
-        let public_key = key.public_key();
+    /// Returns a text of `public_key` in which [`Self::verify`] detects a mistyped character.
+    pub fn new(public_key: PublicKey) -> Self {
         Self {
             unverified_key: public_key,
-            proof: Some(key.sign(&compute_key_message(&public_key))),
+            check: match has_checksum(&public_key) {
+                true => KeyCheck::Generated,
+                false => KeyCheck::Bech32,
+            },
         }
     }
 
-    /// Returns the key if it is a valid point and its proof, if any, verifies.
+    pub fn with_proof(key: &SecretKey) -> Self {
+        let public_key = key.public_key();
+        Self {
+            unverified_key: public_key,
+            check: KeyCheck::Proof(key.sign(&compute_key_message(&public_key))),
+        }
+    }
+
+    /// Returns the key if it is a valid point and passes its check.
     pub fn verify(&self) -> anyhow::Result<PublicKey> {
         let key = self.unverified_key;
         check_point(&key)?;
-        ensure!(
-            (self.proof).is_none_or(|proof| verify_signature(
-                &key,
-                &compute_key_message(&key),
-                &proof
-            )),
-            "the proof of the public key that starts with {} does not verify; the key or the proof is mistyped",
-            hex::encode(&key.0[..2])
-        );
+        let start = hex::encode(&key.0[..2]);
+        match self.check {
+            KeyCheck::Bech32 | KeyCheck::Unchecked => {}
+            KeyCheck::Generated => ensure!(
+                has_checksum(&key),
+                "the public key that starts with {start} has no checksum: it is mistyped, or it is not from `meterchain key generate`; pass the text {BECH32_PREFIX}1… that `meterchain key show FILE` or the game page shows, or KEY:PROOF with a proof of possession; a program that generated the key can write {UNCHECKED_PREFIX}KEY"
+            ),
+            KeyCheck::Proof(proof) => ensure!(
+                verify_signature(&key, &compute_key_message(&key), &proof),
+                "the proof of the public key that starts with {start} does not verify; the key or the proof is mistyped"
+            ),
+        }
         Ok(key)
     }
 
-    /// Like [`Self::verify`], and requires the proof or the checksum, because nobody can correct the
-    /// operator's keys.
-    pub fn verify_possession(&self) -> anyhow::Result<PublicKey> {
-        let key = self.verify()?;
+    /// Like [`Self::verify`], but refuses `hex:`, because nobody can correct the operator's keys.
+    pub fn verify_for_operator(&self) -> anyhow::Result<PublicKey> {
         ensure!(
-            self.proof.is_some() || has_checksum(&key),
-            "the key is mistyped, or it is not from `meterchain key generate` of this release; as a key of the operator it then needs a proof of possession, which `meterchain key show FILE --proof` adds"
+            self.check != KeyCheck::Unchecked,
+            "a key of the operator cannot start with {UNCHECKED_PREFIX}; pass the text that `meterchain key show FILE` prints"
         );
-        Ok(key)
+        self.verify()
     }
 }
 
@@ -128,22 +157,48 @@ impl FromStr for KeyText {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
-        let text = text.trim();
-        let (key, proof) =
-            (text.split_once(':')).map_or((text, None), |(key, proof)| (key, Some(proof)));
+        let text = text.trim().to_ascii_lowercase();
+        if text.starts_with(BECH32_PREFIX.as_str()) {
+            let bytes = CheckedHrpstring::new::<Bech32m>(&text)
+                .ok()
+                .filter(|decoded| decoded.hrp() == BECH32_PREFIX)
+                .and_then(|decoded| Vec::from_iter(decoded.byte_iter()).try_into().ok());
+            return Ok(Self {
+                unverified_key: PublicKey(
+                    bytes.context("the key is mistyped: its checksum does not match")?,
+                ),
+                check: KeyCheck::Bech32,
+            });
+        }
+        let (key, check) = match (text.strip_prefix(UNCHECKED_PREFIX), text.split_once(':')) {
+            (Some(key), _) => (key, KeyCheck::Unchecked),
+            (None, Some((key, proof))) => {
+                let proof =
+                    (proof.parse()).context("expected a proof of 128 hex digits after the `:`")?;
+                (key, KeyCheck::Proof(proof))
+            }
+            (None, None) => (text.as_str(), KeyCheck::Generated),
+        };
         Ok(Self {
-            unverified_key: key.parse().context("expected 64 hex digits")?,
-            proof: (proof.map(str::parse).transpose())
-                .context("expected a proof of 128 hex digits after the `:`")?,
+            unverified_key: (key.parse())
+                .with_context(|| format!("expected 64 hex digits, or {BECH32_PREFIX}1…"))?,
+            check,
         })
     }
 }
 
 impl fmt::Display for KeyText {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.unverified_key.fmt(formatter)?;
-        self.proof
-            .map_or(Ok(()), |proof| write!(formatter, ":{proof}"))
+        let key = self.unverified_key;
+        match self.check {
+            KeyCheck::Bech32 => {
+                bech32::encode_to_fmt::<Bech32m, _>(formatter, BECH32_PREFIX, &key.0)
+                    .map_err(|_| fmt::Error)
+            }
+            KeyCheck::Generated => key.fmt(formatter),
+            KeyCheck::Proof(proof) => write!(formatter, "{key}:{proof}"),
+            KeyCheck::Unchecked => write!(formatter, "{UNCHECKED_PREFIX}{key}"),
+        }
     }
 }
 
@@ -203,10 +258,10 @@ mod tests {
 
     #[test]
     fn every_mistyped_digit_of_a_proven_key_is_refused() {
-        let text = KeyText::from_secret_key(&SecretKey::from_seed([7; 32])).to_string();
+        let text = KeyText::with_proof(&SecretKey::from_seed([7; 32])).to_string();
         text.parse::<KeyText>()
             .unwrap()
-            .verify_possession()
+            .verify_for_operator()
             .unwrap();
         for index in 0..64 {
             for digit in "0123456789abcdef".chars() {
@@ -225,10 +280,10 @@ mod tests {
             let seed = generate_seed(&mut generator);
             parse_key(PublicKey(seed)).verify().unwrap_err();
             let public_key = SecretKey::from_seed(seed).public_key();
-            parse_key(public_key).verify_possession().unwrap();
+            parse_key(public_key).verify_for_operator().unwrap();
             assert!(
                 list_mistyped_keys(public_key)
-                    .all(|key| parse_key(key).verify_possession().is_err())
+                    .all(|key| parse_key(key).verify_for_operator().is_err())
             );
         }
     }
@@ -249,24 +304,39 @@ mod tests {
         check_not_secret(&public_key, &[public_key]).unwrap();
     }
 
+    fn verify_text(text: &str) -> anyhow::Result<PublicKey> {
+        text.parse::<KeyText>()?.verify()
+    }
+
     #[test]
-    #[should_panic(expected = "known issue: a mistyped key without a proof is accepted")]
-    fn known_issue_mistyped_key_without_a_proof_is_accepted() {
-        let text = meterchain_crypto::derive_devnet_key("ann")
-            .public_key()
-            .to_string();
-        let is_accepted = |index: usize| {
-            let digit = if &text[index..=index] == "0" {
-                "1"
-            } else {
-                "0"
-            };
-            let mistyped = format!("{}{digit}{}", &text[..index], &text[index + 1..]);
-            mistyped.parse::<KeyText>().unwrap().verify().is_ok()
-        };
-        assert!(
-            !(0..text.len()).any(is_accepted),
-            "known issue: a mistyped key without a proof is accepted"
+    fn mistyped_key_without_a_proof_is_refused() {
+        let key = meterchain_crypto::derive_devnet_key("ann").public_key();
+        assert!(list_mistyped_keys(key).all(|key| verify_text(&key.to_string()).is_err()));
+        let text = KeyText::new(key).to_string();
+        assert!(text.starts_with("mcpk1"), "{text}");
+        assert_eq!(
+            verify_text(&format!(" {} ", text.to_uppercase())).unwrap(),
+            key
         );
+        for index in 0..text.len() {
+            let (start, end) = (&text[..index], &text[index + 1..]);
+            verify_text(&format!("{start}{end}")).unwrap_err();
+            for character in ('0'..='9').chain('a'..='z') {
+                let mistyped = format!("{start}{character}{end}");
+                assert_eq!(
+                    verify_text(&mistyped).is_ok(),
+                    mistyped == text,
+                    "{mistyped}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn unchecked_key_is_accepted_except_for_the_operator() {
+        let key = meterchain_crypto::derive_devnet_key("ann").public_key();
+        let text: KeyText = format!("hex:{key}").parse().unwrap();
+        assert_eq!(text.verify().unwrap(), key);
+        text.verify_for_operator().unwrap_err();
     }
 }

@@ -248,11 +248,8 @@ impl KeyList {
         let is_devnet = network.is_devnet().await?;
         let (keys, threshold) = self.resolve_keys(name, is_devnet)?;
         if name == Name::OPERATOR {
-            let current_keys = network.get_account(name).await?.keys;
             for key in &self.public_keys {
-                if !current_keys.contains(&AccountKey::full(key.unverified_key)) {
-                    key.verify_possession()?;
-                }
+                key.verify_for_operator()?;
             }
         }
         Ok(SystemAction::SetKeys {

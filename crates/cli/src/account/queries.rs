@@ -7,6 +7,7 @@ use serde_json::Value;
 
 use crate::options::Network;
 use crate::output::Output;
+use crate::public_key::KeyText;
 use crate::time::format_slot_time;
 
 fn describe_role(
@@ -98,13 +99,13 @@ pub async fn show_account(
     }));
     lines.push(format!("threshold  {threshold}"));
     lines.extend(keys.iter().map(|key| match key.scope {
-        KeyScope::Full => format!("key        {} full", key.public_key),
+        KeyScope::Full => format!("key        {} full", KeyText::new(key.public_key)),
         KeyScope::Session {
             contract,
             expiry_slot,
         } => format!(
             "key        {} for {contract} until {}",
-            key.public_key,
+            KeyText::new(key.public_key),
             format_slot_time(expiry_slot)
         ),
     }));

@@ -68,7 +68,7 @@ fn a_network_starts_from_public_parts_and_obeys_two_of_three_operator_keys() {
     .expect_success();
     run_online(
         &format!(
-            "account create bob --allowance-us 1 --public-key {}",
+            "account create bob --allowance-us 1 --public-key hex:{}",
             derive_devnet_key("bob").public_key()
         ),
         "",
