@@ -8,7 +8,6 @@ use std::time::Duration;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
-use eventsource_stream::Eventsource;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use meterchain_abi::Abi;
 use meterchain_models::SOCKET_PATH;
@@ -17,6 +16,7 @@ use reqwest::RequestBuilder;
 use reqwest::header::CONTENT_TYPE;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use sse_stream::SseByteStream;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
@@ -299,10 +299,13 @@ impl NodeClient {
         let chunks = stream::unfold(response, async |mut response| {
             Some((response.chunk().await.transpose()?, response))
         });
-        let events = (chunks.eventsource()).try_filter(|event| ready(event.event != "status"));
+        let events = SseByteStream::new(chunks).try_filter_map(|event| {
+            let message = event.event.zip(event.data);
+            ready(Ok(message.filter(|(name, _)| name != "status")))
+        });
         Ok(events.map(|event| match event {
-            Ok(event) if event.event == "block" => self.parse_json(event.data.as_bytes()),
-            Ok(event) => Err(self.create_response_error(event.data)),
+            Ok((name, data)) if name == "block" => self.parse_json(data.as_bytes()),
+            Ok((_, data)) => Err(self.create_response_error(data)),
             Err(error) => Err(self.create_response_error(error)),
         }))
     }
