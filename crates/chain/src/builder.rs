@@ -307,7 +307,8 @@ impl BlockBuilder {
     /// Like [`Self::execute`], but stops after a transaction if `should_stop` returns true. It abandons
     /// each run that passes `trial` and goes on with the next transaction, which can be of the same sender.
     ///
-    /// A transaction's draws are equal in all its runs within one block.
+    /// A transaction's draws are equal in all its runs within one block, and all time readings
+    /// within one call of this method are equal.
     pub fn execute_batch<'a>(
         &mut self,
         transactions: &'a [SignedTransaction],
@@ -327,6 +328,7 @@ impl BlockBuilder {
         let mut runs: Vec<RunReport> = Vec::with_capacity(transactions.len());
         let first_index = self.entries.len();
         let mut remaining: &[_] = &[];
+        self.recorder_config.sample_time();
         let batch = RecordedBatch {
             transactions: transactions.into(),
             draw_prefixes: transactions.iter().map(|_| Default::default()).collect(),

@@ -5,7 +5,7 @@ use meterchain_metering::window::WindowOverflow;
 use meterchain_metering::{InvalidReceipt, Replayer, TimeRange, Watchdog, find_wrong_draw};
 use meterchain_state::{StateReader, WriteSet};
 use meterchain_types::{
-    Account, BlockContext, BlockEntry, ErrorCode, LocalFault, Receipt, SignedHeader,
+    Account, BlockContext, BlockEntry, ErrorCode, Input, LocalFault, Receipt, SignedHeader,
     SignedTransaction, TransactionId,
 };
 
@@ -101,6 +101,8 @@ pub struct BlockReplayer {
     block: OpenBlock,
     /// Kept for R8, which needs the seed.
     chunks: Vec<VerifiedEntries>,
+    /// The latest time that an entry has recorded.
+    previous_time_us: u64,
 }
 
 impl BlockReplayer {
@@ -113,6 +115,7 @@ impl BlockReplayer {
         Ok(Self {
             block: OpenBlock::new(chain, parent, context)?,
             chunks: Vec::new(),
+            previous_time_us: 0,
         })
     }
 
@@ -185,6 +188,7 @@ impl BlockReplayer {
                 return Ok(false);
             };
             check_result(&entry.receipt, &output.receipt)
+                .and_then(|()| self.check_time_order(&entry.receipt))
                 .map_err(|error| to_block_error(entry, error))?;
             self.block
                 .append_entry(entry, output.writes, output.code_uses);
@@ -194,6 +198,25 @@ impl BlockReplayer {
         }
         self.chunks.push(entries.clone());
         Ok(true)
+    }
+
+    /// R5: "Recorded time never decreases within a transaction, and from version 5 on within a block."
+    fn check_time_order(&mut self, receipt: &Receipt) -> Result<(), InvalidReceipt> {
+        if !self.block.shared.rules.has_ordered_times {
+            return Ok(());
+        }
+        for input in &receipt.inputs {
+            if let Input::Time(time_us) = *input {
+                let previous_us = std::mem::replace(&mut self.previous_time_us, time_us);
+                if time_us < previous_us {
+                    return Err(InvalidReceipt::TimeDecreased {
+                        time_us,
+                        previous_us,
+                    });
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Hashes the writes so far in the background, so that [`Self::finish`] hashes only later ones.

@@ -4,7 +4,7 @@ use meterchain_metering::{FuelBand, Recorder, RecorderConfig, TimeRange, TrialLi
 use meterchain_platform::Clocks;
 use meterchain_types::{
     Account, Authorization, ErrorCode, Hash, Input, LocalFault, PublicKey, Receipt, Refusal, Rules,
-    Signature, SignedTransaction, Transaction, Version,
+    SLOT_DURATION_US, Signature, SignedTransaction, Transaction, Version, get_slot,
 };
 use meterchain_vm::LogEntry;
 
@@ -117,9 +117,18 @@ impl TransactionOutput {
     }
 }
 
+impl ChainState {
+    /// Returns the slot of a child of this block that is built at `time_us`.
+    pub fn compute_next_slot(&self, time_us: u64) -> u64 {
+        // The last slot of a 64-bit clock has no block time.
+        let slot = get_slot(time_us.min(u64::MAX - SLOT_DURATION_US));
+        slot.max(self.header.slot).saturating_add(1)
+    }
+}
+
 impl Chain {
-    /// Executes `transaction` as if it were first in the next slot's block, with the throw-away
-    /// `seed`. Signatures and expiry are not checked.
+    /// Executes `transaction` as if it were first in a child of `head` that is built at the time of
+    /// `clocks`, with the throw-away `seed`. Signatures and expiry are not checked.
     ///
     /// A `max_cpu_us` of 0 selects the chain's maximum and disregards the sender's allowance.
     pub fn simulate(
@@ -173,12 +182,13 @@ impl Chain {
         };
         let (height, slot) = (
             head.header.height.saturating_add(1),
-            head.header.slot.saturating_add(1),
+            head.compute_next_slot(clocks.wall.now_us()),
         );
         let time_range = TimeRange::from_slot(slot).ok_or_else(|| {
             LocalFault::Corruption(format!("slot {slot} has no 64-bit block time"))
         })?;
-        let config = RecorderConfig::new(clocks, parameters, time_range, seed);
+        let mut config = RecorderConfig::new(clocks, parameters, time_range, seed);
+        config.sample_time();
         let environment = Environment {
             runner: &self.engine,
             rules,

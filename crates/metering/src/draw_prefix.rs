@@ -1,13 +1,13 @@
 //! Lets a leader's second run of a transaction reach the draw as its first one did.
 //!
 //! Whether a run is repeated can depend on its draw: a loss can scan, conflict or wait for the disk.
-//! If a clock could end the second run before the draw, a player could cancel only losses.
+//! If the CPU clock could end the second run before the draw, a player could cancel only losses.
 
 use meterchain_types::Input;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-/// What the clocks gave a run before its first draw.
+/// The inputs and checkpoints of a run before its first draw.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct DrawPrefix {
     pub inputs: SmallVec<[Input; 2]>,

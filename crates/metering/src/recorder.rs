@@ -33,7 +33,9 @@ pub fn compute_max_run_us(parameters: &Parameters) -> u64 {
 #[derive(Clone)]
 pub struct RecorderConfig {
     clocks: Clocks,
-    time_range: TimeRange,
+    /// What every time reading returns until the next [`Self::sample_time`].
+    time_us: u64,
+    latest_time_us: u64,
     seed: Hash,
     /// Above this fuel a transaction stops as soon as the band permits, whatever the clock says.
     /// Otherwise a fast endless loop would fit in no block, and so would never be billed.
@@ -59,11 +61,20 @@ impl RecorderConfig {
     pub fn new(clocks: Clocks, parameters: &Parameters, time_range: TimeRange, seed: Hash) -> Self {
         Self {
             clocks,
-            time_range,
+            time_us: time_range.earliest_us,
+            latest_time_us: time_range.latest_us,
             seed,
             fuel_limit: parameters.fuel_per_slot,
             max_run_us: compute_max_run_us(parameters),
         }
+    }
+
+    /// Fixes the time of the following runs, which is never below that of the earlier ones.
+    ///
+    /// No run reads the wall clock, so its time depends neither on when or how often it runs, nor
+    /// on its thread.
+    pub fn sample_time(&mut self) {
+        self.time_us = (self.clocks.wall.now_us()).clamp(self.time_us, self.latest_time_us);
     }
 }
 
@@ -75,7 +86,6 @@ pub struct Recorder<'a> {
     id: TransactionId,
     max_cpu_us: u64,
     inputs: Vec<Input>,
-    previous_time_us: u64,
     draw_count: u32,
     measured_ns: u64,
     /// The latest sample of the CPU clock, while the meter is running.
@@ -87,7 +97,7 @@ pub struct Recorder<'a> {
     resource_us: u64,
     checkpoint_count: u32,
     shared_prefix: Option<&'a SharedDrawPrefix>,
-    /// That of an earlier run, until this one draws or reads another kind of input.
+    /// That of an earlier run, until this one draws or has another sequence of inputs.
     earlier_prefix: Option<DrawPrefix>,
 }
 
@@ -99,7 +109,6 @@ impl<'a> Recorder<'a> {
             id,
             max_cpu_us,
             inputs: Vec::new(),
-            previous_time_us: config.time_range.earliest_us,
             draw_count: 0,
             measured_ns: 0,
             previous_sample_ns: None,
@@ -112,19 +121,21 @@ impl<'a> Recorder<'a> {
         }
     }
 
-    /// Repeats the clock values of an earlier run in `prefix`, and stores this run's there at its
+    /// Repeats the CPU readings of an earlier run in `prefix`, and stores this run's there at its
     /// first draw. Returns whether there was an earlier run.
     pub fn share_prefix(&mut self, prefix: &'a SharedDrawPrefix) -> bool {
         (self.shared_prefix, self.earlier_prefix) = (Some(prefix), prefix.get_prefix());
         self.earlier_prefix.is_some()
     }
 
-    /// Returns what `select` takes from the earlier run's next input.
-    fn repeat_input(&mut self, select: fn(&Input) -> Option<u64>) -> Option<u64> {
+    /// Returns the earlier run's next input if that is a CPU reading.
+    fn repeat_cpu_reading(&mut self) -> Option<u64> {
         let inputs = &self.earlier_prefix.as_ref()?.inputs;
-        let value = inputs.get(self.inputs.len()).and_then(select);
-        self.earlier_prefix.take_if(|_| value.is_none());
-        value
+        if let Some(&Input::Cpu(reading_us)) = inputs.get(self.inputs.len()) {
+            return Some(reading_us);
+        }
+        self.earlier_prefix = None;
+        None
     }
 
     /// Judges by CPU time, so that a producer that is paused or preempted fails nobody.
@@ -184,10 +195,7 @@ impl InputSource for Recorder<'_> {
         self.checkpoint_count = checkpoint.index.saturating_add(1);
         let mut measured_us = self.measured_ns.div_ceil(1_000);
         if kind == CheckpointKind::Reading
-            && let Some(reading_us) = self.repeat_input(|input| match input {
-                Input::Cpu(reading_us) => Some(*reading_us),
-                _ => None,
-            })
+            && let Some(reading_us) = self.repeat_cpu_reading()
         {
             // No later reading, and no bill, may be lower.
             self.measured_ns = self.measured_ns.max(reading_us.saturating_mul(1_000));
@@ -223,15 +231,8 @@ impl InputSource for Recorder<'_> {
     }
 
     fn read_time_us(&mut self) -> Result<u64, Infallible> {
-        let earlier_us = self.repeat_input(|input| match input {
-            Input::Time(time_us) => Some(*time_us),
-            _ => None,
-        });
-        let now_us = earlier_us.unwrap_or_else(|| self.config.clocks.wall.now_us());
-        self.previous_time_us =
-            now_us.clamp(self.previous_time_us, self.config.time_range.latest_us);
-        self.inputs.push(Input::Time(self.previous_time_us));
-        Ok(self.previous_time_us)
+        self.inputs.push(Input::Time(self.config.time_us));
+        Ok(self.config.time_us)
     }
 
     fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Infallible> {

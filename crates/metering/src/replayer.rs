@@ -267,7 +267,7 @@ impl InputSource for Replayer<'_> {
                 latest_us,
             });
         }
-        // R5: "Recorded time never decreases within a transaction."
+        // R5: "Recorded time never decreases within a transaction …"
         if time_us < self.previous_time_us {
             return Err(InvalidReceipt::TimeDecreased {
                 time_us,

@@ -59,7 +59,7 @@ pub fn get_slot() -> u64 {
     host::get_slot()
 }
 
-/// Returns Unix time in microseconds. It never decreases, and each reading is in the receipt.
+/// Returns Unix time in microseconds. It is never below an earlier transaction's, and can equal it.
 #[inline]
 pub fn get_time_us() -> u64 {
     host::get_time_us()

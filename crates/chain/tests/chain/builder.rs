@@ -167,3 +167,20 @@ fn interrupted_batch_resumes_to_the_same_block() {
         chain.build_block(&transactions).0
     );
 }
+
+#[test]
+fn time_does_not_follow_a_clock_that_steps_back_between_batches() {
+    let mut chain = TestChain::default();
+    let end_us = meterchain_types::get_block_time_us(chain.next_slot).unwrap();
+    let wall_times_us = vec![end_us - 200, end_us - 300, end_us - 100];
+    chain.clocks = meterchain_testkit::create_scripted_clocks(wall_times_us, vec![0]);
+    let mut builder = chain.start_block();
+    for expected_us in [end_us - 200, end_us - 200, end_us - 100] {
+        let transaction = chain.sign_transaction(chain.create_script("player0", &[ReadTime]));
+        let entries = builder.execute(&[transaction]).unwrap();
+        assert_eq!(
+            entries[0].receipt.inputs,
+            [meterchain_types::Input::Time(expected_us)]
+        );
+    }
+}

@@ -29,23 +29,26 @@ impl CommitterClock {
     }
 }
 
-impl WallClock for CommitterClock {
-    fn now_us(&self) -> u64 {
+impl CpuClock for CommitterClock {
+    fn thread_cpu_ns(&self) -> u64 {
         thread_local!(static TIME: Cell<u64> = const { Cell::new(0) });
         if thread::current().id() == self.thread_id {
             TIME.set(TIME.get().saturating_add(self.step));
         }
         TIME.get()
     }
-}
-
-impl CpuClock for CommitterClock {
-    fn thread_cpu_ns(&self) -> u64 {
-        self.now_us()
-    }
 
     fn work_ns(&self) -> u64 {
-        self.now_us()
+        self.thread_cpu_ns()
+    }
+}
+
+/// Is after every slot on the thread with this id, and before every slot on the workers.
+struct CommitterWallClock(ThreadId);
+
+impl WallClock for CommitterWallClock {
+    fn now_us(&self) -> u64 {
+        u64::MAX * u64::from(thread::current().id() == self.0)
     }
 }
 
@@ -97,13 +100,23 @@ fn check_fairness(chain: &TestChain, prefix: &[Step], max_cpu_us: u64, trial: Tr
     );
 }
 
+/// Returns whether a worker took the first CPU reading, under a `CommitterClock` of 100 µs.
+fn has_run_on_worker(receipt: &Receipt) -> bool {
+    matches!(receipt.inputs[0], Input::Cpu(..10))
+}
+
+/// A win keeps the worker's result and a loss runs again. A time that differed between the two could
+/// cancel the loss, or be below one that an earlier transaction has stored.
 #[test]
-fn time_before_the_draw_cancels_no_loss() {
+fn time_depends_neither_on_the_thread_nor_on_a_repetition() {
     let mut chain = create_parallel_chain();
-    chain.clocks.wall = CommitterClock::new(u64::MAX);
-    let latest_us = get_block_time_us(chain.next_slot).unwrap();
-    let prefix = create_call(&[ReadTime, SkipIfBelow(latest_us), Abort(1)]);
-    check_fairness(&chain, &prefix, 1_000, TrialLimit::NONE);
+    chain.clocks.wall = Arc::new(CommitterWallClock(thread::current().id()));
+    chain.clocks.cpu = CommitterClock::new(100_000);
+    let time = Input::Time(get_block_time_us(chain.next_slot).unwrap());
+    let script = [&[ReadCpu, ReadTime], &FLIP[..], &[ReadTime]].concat();
+    let receipts = generate_receipts(&chain, &script, 1_000, TrialLimit::NONE)
+        .inspect(|receipt| assert_eq!([&receipt.inputs[1], &receipt.inputs[3]], [&time; 2]));
+    assert_eq!(receipts.filter(has_run_on_worker).take(100).count(), 100);
 }
 
 #[test]
@@ -137,11 +150,22 @@ fn trial_limit_before_the_draw_cancels_no_loss() {
 #[test]
 fn worker_runs_no_call_after_a_draw() {
     let mut chain = create_parallel_chain();
-    chain.clocks.wall = CommitterClock::new(u64::MAX);
-    let latest_us = get_block_time_us(chain.next_slot).unwrap();
-    let script = [&[ReadTime], &FLIP[..2], &create_call(&[ReadTime])].concat();
-    let receipts = generate_receipts(&chain, &script, 1_000, TrialLimit::NONE)
-        .filter(|receipt| receipt.inputs[0] != Input::Time(latest_us));
-    let call_inputs = Vec::from_iter(receipts.take(20).map(|receipt| receipt.inputs[2].clone()));
-    assert_eq!(call_inputs, vec![Input::Time(latest_us); 20]);
+    chain.clocks.cpu = CommitterClock::new(100_000);
+    let script = [
+        &[ReadCpu, Reserve(2_000_000), Draw(1)][..],
+        &create_call(&[Loop(50_000), ReadCpu]),
+    ]
+    .concat();
+    let receipts = generate_receipts(&chain, &script, 5_000, TrialLimit::NONE);
+    let call_inputs = receipts
+        .filter(has_run_on_worker)
+        .take(20)
+        .map(|receipt| receipt.inputs[2].clone());
+    // A worker's reading would be the band's floor, which is below 100 µs.
+    assert_eq!(
+        call_inputs
+            .filter(|input| matches!(input, Input::Cpu(100..)))
+            .count(),
+        20
+    );
 }

@@ -261,6 +261,31 @@ fn r5_time_never_decreases() {
 }
 
 #[test]
+fn r5_time_never_decreases_between_transactions_from_version_5() {
+    use meterchain_types::Rules;
+    for (rules, offsets_us, expected) in [
+        (Rules::V4, [7, 8], Ok(())),
+        (Rules::V5, [7, 7], Ok(())),
+        (Rules::V5, [7, 8], Err("R5")),
+    ] {
+        let chain = TestChain::with_rules(rules);
+        // The script discards the time, so the receipts differ in nothing else.
+        let transactions = ["player0", "player1"].map(|sender| {
+            chain.sign_transaction(chain.create_script(sender, &[ReadTime, Abort(1)]))
+        });
+        let (block, _) = chain.build_block(&transactions);
+        let block_time_us = get_block_time_us(chain.next_slot).unwrap();
+        let verdict = check_edited(&chain, &block, |header, entries| {
+            for (entry, offset_us) in entries.iter_mut().zip(offsets_us) {
+                entry.receipt.inputs = vec![Input::Time(block_time_us - offset_us)];
+            }
+            meterchain_testkit::rebuild_block(&chain.head, header, entries);
+        });
+        assert_eq!(verdict, expected, "{} {offsets_us:?}", rules.version);
+    }
+}
+
+#[test]
 fn r6_readings_never_decrease_or_exceed_the_bill() {
     let chain = TestChain::default();
     let block = build_script_block(&chain, &[Loop(10_000), ReadCpu, ReadCpu, SetRow(1)], 5_000);

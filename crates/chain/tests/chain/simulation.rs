@@ -153,3 +153,17 @@ fn unknown_sender_and_invalid_limit_are_refused() {
         );
     }
 }
+
+#[test]
+fn time_is_that_of_a_block_built_now() {
+    let mut chain = TestChain::default();
+    let head_us = meterchain_types::get_block_time_us(chain.head.header.slot).unwrap();
+    for (now_us, expected_us) in [(head_us + 1_234_567, head_us + 1_234_567), (0, head_us)] {
+        chain.clocks = meterchain_testkit::create_steady_clocks(now_us, 0);
+        let transaction = chain.create_script("player0", &[ReadTime]);
+        let receipt = simulate_transaction(&chain, &transaction, 0)
+            .unwrap()
+            .receipt;
+        assert_eq!(receipt.inputs, [meterchain_types::Input::Time(expected_us)]);
+    }
+}

@@ -24,6 +24,8 @@ pub struct Rules {
     pub engine: EngineRules,
     /// Whether producers lead in the order in which the operator lists them, not in that of their keys.
     pub keeps_producer_order: bool,
+    /// Whether a recorded time below that of an earlier transaction makes the block invalid.
+    pub has_ordered_times: bool,
     /// The tree behind the state root.
     pub commitment: Commitment,
     /// The prices and limits of bytes, cold keys, compilation and rejections, if there are any.
@@ -64,6 +66,7 @@ impl Rules {
         version: 1,
         engine: EngineRules::V1,
         keeps_producer_order: false,
+        has_ordered_times: false,
         commitment: Commitment::Hashed,
         resources: None,
         has_transaction_options: false,
@@ -86,6 +89,7 @@ impl Rules {
         version: 2,
         engine: EngineRules::V2,
         keeps_producer_order: false,
+        has_ordered_times: false,
         commitment: Commitment::Ordered,
         resources: Some(ResourceRules::V2),
         has_transaction_options: true,
@@ -136,6 +140,7 @@ impl Rules {
     /// Protocol version 5.
     pub const V5: &'static Self = &Self {
         version: 5,
+        has_ordered_times: true,
         resources: Some(ResourceRules::V3),
         ..*Self::V4
     };

@@ -12,12 +12,12 @@ use axum::body::Body;
 use axum::response::Response;
 use meterchain_abi::ExactJson;
 use meterchain_chain::ChainState;
-use meterchain_models::{Simulation, SimulationLog, SimulationWarning, schema};
-use meterchain_platform::{Clocks, CpuClock};
+use meterchain_models::{Freshness, Simulation, SimulationLog, SimulationWarning, schema};
+use meterchain_platform::{Clocks, CpuClock, WallClock};
 use meterchain_types::{
-    AbiFingerprint, Authorization, BlockEntry, Hash, Name, PublicKey, Refusal, Signature,
-    SignedTransaction, SystemRequest, Transaction, TransactionId, TransactionOptions, Version,
-    decimal,
+    AbiFingerprint, Authorization, BlockEntry, Hash, Name, PublicKey, Refusal, SLOT_DURATION_US,
+    Signature, SignedTransaction, SystemRequest, Transaction, TransactionId, TransactionOptions,
+    Version, decimal,
 };
 use serde::Deserialize;
 use serde_json::json;
@@ -26,6 +26,7 @@ use utoipa::ToSchema;
 use super::transactions::decode_transaction;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
+use crate::final_head::FinalHead;
 use crate::http::request_body::RequestBody;
 use crate::http::request_scope::RequestScope;
 use crate::limits::Flow;
@@ -38,6 +39,8 @@ const ATTEMPT_LIMITS_US: [u64; 4] = [500, 4_000, 32_000, u64::MAX];
 const FIRST_LONG_ATTEMPT: usize = 2;
 /// Parsing cannot be abandoned, so a larger request starts with the long attempts.
 const MAX_SHORT_REQUEST_BYTES: usize = 16 << 10;
+/// The age of a head omits the network's shortest time to finality, which is below this.
+const MAX_FINALITY_DELAY_US: u64 = 2_000_000;
 
 /// The body of `POST /v1/simulate`.
 #[derive(ToSchema)]
@@ -120,6 +123,27 @@ impl CpuClock for RunningTimeClock {
     }
 }
 
+/// The time of one simulation.
+#[derive(Clone, Copy)]
+struct SimulationTime(u64);
+
+impl SimulationTime {
+    /// Returns the time at which a leader would run a call now. The block time and the age of the
+    /// head bound it, so that a node with a wrong clock is off by little.
+    fn estimate(context: &Context, head: &FinalHead) -> Self {
+        let Freshness { slot, age_ms, .. } = head.get_freshness();
+        let earliest_us = slot * SLOT_DURATION_US + age_ms * 1_000;
+        let now_us = context.services.clocks.wall.now_us();
+        Self(now_us.clamp(earliest_us, earliest_us + MAX_FINALITY_DELAY_US))
+    }
+}
+
+impl WallClock for SimulationTime {
+    fn now_us(&self) -> u64 {
+        self.0
+    }
+}
+
 /// Run an action on the final state without storing anything
 #[utoipa::path(
     post,
@@ -162,15 +186,16 @@ pub async fn simulate_transaction(
             let request = parse_request(&body, is_signed)?;
             let head = job_context.get_head();
             freshness.record_head(&head)?;
+            let time = SimulationTime::estimate(&job_context, &head);
             let simulation = match request {
                 ParsedRequest::Signed(signed) => resolve_signed_request(&head.chain_state, &signed),
                 ParsedRequest::Unsigned(request) => {
-                    resolve_unsigned_request(&job_context, &head.chain_state, *request)
+                    resolve_unsigned_request(&job_context, &head.chain_state, *request, time)
                 }
             }
             .and_then(|transaction| {
                 let limit_us = ATTEMPT_LIMITS_US[attempt];
-                run_simulation(&job_context, &head.chain_state, transaction, limit_us)
+                run_simulation(&job_context, &head.chain_state, transaction, time, limit_us)
             })
             .map_err(|error| match error.body.code.as_str() {
                 "expired" | "internal_error" => error,
@@ -196,6 +221,7 @@ fn run_simulation(
     context: &Context,
     head: &ChainState,
     transaction: Transaction,
+    time: SimulationTime,
     limit_us: u64,
 ) -> ApiResult<Option<Simulation>> {
     let (services, clock) = (&context.services, &context.services.clocks.cpu);
@@ -206,7 +232,7 @@ fn run_simulation(
         was_cancelled.get()
     };
     let clocks = Clocks {
-        wall: services.clocks.wall.clone(),
+        wall: Arc::new(time),
         cpu: Arc::new(RunningTimeClock(clock.clone())),
     };
     let seed = Hash(rand::random());
@@ -222,7 +248,7 @@ fn run_simulation(
     }
     let entry = FinalEntry {
         height: head.header.height + 1,
-        slot: head.header.slot + 1,
+        slot: head.compute_next_slot(time.0),
         entry: &BlockEntry {
             transaction: SignedTransaction::new(transaction, Vec::new()),
             receipt: simulation.receipt,
@@ -322,6 +348,7 @@ fn resolve_unsigned_request(
     context: &Context,
     head: &ChainState,
     request: UnsignedRequest,
+    time: SimulationTime,
 ) -> ApiResult<Transaction> {
     let UnsignedRequest {
         sender,
@@ -333,7 +360,7 @@ fn resolve_unsigned_request(
         sponsor,
         abi_fingerprint,
     } = request;
-    let slot = head.header.slot + 1;
+    let slot = head.compute_next_slot(time.0);
     let load_abi = || context.abis.load_active_abi(&head.state, contract, slot);
     let (has_sender, args) = (sender.is_some(), args.map_or(json!({}), |json| json.0));
     let sender = match sender {
@@ -362,7 +389,7 @@ fn resolve_unsigned_request(
         args,
         // 0 selects the chain's maximum, regardless of the sender's allowance.
         max_cpu_us: max_cpu_us.as_ref().map_or(0, |quantity| quantity.0),
-        expiry_slot: expiry_slot.as_ref().map_or(slot, |quantity| quantity.0),
+        expiry_slot: expiry_slot.map_or(head.header.slot + 1, |quantity| quantity.0),
         salt: 0,
         options: TransactionOptions {
             sponsor,
