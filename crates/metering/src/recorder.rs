@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 
-use meterchain_platform::Clocks;
+use meterchain_platform::{Clocks, NodeEvent, emit_event};
 use meterchain_types::{Hash, Input, Parameters, SLOT_DURATION_US, TransactionId};
 
 use crate::draw_prefix::{DrawPrefix, SharedDrawPrefix};
@@ -244,6 +244,13 @@ impl InputSource for Recorder<'_> {
             });
         }
         derive_draw(&self.config.seed, &self.id, self.draw_count, output);
+        if self.draw_count == 0 {
+            emit_event(NodeEvent::RandomDrawn {
+                transaction_id: self.id.0,
+                seed: self.config.seed.0,
+                first_byte: output.first().copied().unwrap_or(0),
+            });
+        }
         // The engine limits the log to a few hundred entries.
         self.draw_count = self.draw_count.saturating_add(1);
         self.inputs.push(Input::Random(output.to_vec()));

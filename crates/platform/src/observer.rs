@@ -52,6 +52,16 @@ pub enum NodeEvent {
     },
     /// The node executed or replayed `count` transactions.
     TransactionsExecuted { count: usize },
+    /// A run has used the fuel of one more checkpoint interval.
+    FuelIntervalUsed,
+    /// A run accesses a key that can be on disk, after `previous_count` others.
+    ColdKeyAccessed { previous_count: u32 },
+    /// A run of a transaction has made its first draw from `seed`.
+    RandomDrawn {
+        transaction_id: [u8; 32],
+        seed: [u8; 32],
+        first_byte: u8,
+    },
 }
 
 /// A vote of the consensus engine, with the id of its block.

@@ -65,6 +65,13 @@ pub(crate) fn install_monitor(
 }
 
 fn check_event(checker: &SharedChecker, event: NodeEvent) {
+    // The checker's own replay emits these while it is locked.
+    if let NodeEvent::FuelIntervalUsed
+    | NodeEvent::ColdKeyAccessed { .. }
+    | NodeEvent::RandomDrawn { .. } = event
+    {
+        return;
+    }
     let (machine_index, _) = get_current_task();
     let mut checker = checker.lock();
     let counter = match event {
@@ -78,6 +85,9 @@ fn check_event(checker: &SharedChecker, event: NodeEvent) {
             return checker.check_rejection(machine_index, Hash(block_id), rule);
         }
         NodeEvent::TransactionsExecuted { count } => return charge_execution(count),
+        NodeEvent::FuelIntervalUsed
+        | NodeEvent::ColdKeyAccessed { .. }
+        | NodeEvent::RandomDrawn { .. } => return,
         NodeEvent::TurnSkipped { reason } => {
             return checker.add_count(format!("skipped_turn.{reason}"), 1);
         }

@@ -4,6 +4,7 @@
 use meterchain_metering::{
     Checkpoint, CheckpointKind, FuelBand, InputSource, MeterValue, TimeStop,
 };
+use meterchain_platform::{NodeEvent, emit_event};
 use meterchain_types::{ErrorCode, Receipt, Rules, get_encoded_length};
 use meterchain_vm::{Execution, ModuleSize};
 
@@ -106,6 +107,7 @@ impl<S: InputSource> Meter<S> {
     /// Counts a cold key.
     pub fn count_cold_key(&mut self) -> Result<(), ErrorCode> {
         let previous_count = self.get_cold_key_count();
+        emit_event(NodeEvent::ColdKeyAccessed { previous_count });
         self.use_resources(ResourceCounter::add_cold_key)?;
         (self.stop_guard.as_ref()).map_or(Ok(()), |guard| guard.check_cold_keys(previous_count))
     }
@@ -169,6 +171,9 @@ impl<S: InputSource> Meter<S> {
 
     /// Returns the meter in microseconds.
     pub fn run_checkpoint(&mut self, kind: CheckpointKind, fuel: u64) -> Result<u64, ErrorCode> {
+        if kind == CheckpointKind::Interval {
+            emit_event(NodeEvent::FuelIntervalUsed);
+        }
         let index = self.checkpoint_count;
         self.checkpoint_count = index.checked_add(1).ok_or(ErrorCode::ArithmeticOverflow)?;
         self.is_reserved = fuel <= self.reserved_fuel;
