@@ -122,6 +122,14 @@ pub(crate) fn check_transaction(
 }
 
 pub(crate) fn check_options(transaction: &Transaction, rules: &Rules) -> Result<(), Refusal> {
+    if !rules.has_idempotency_keys && transaction.options.incarnation.is_some() {
+        return Err(Refusal::Malformed {
+            reason: format!(
+                "protocol version {} has no transaction format 3",
+                rules.version
+            ),
+        });
+    }
     if !rules.has_transaction_options && transaction.options != TransactionOptions::default() {
         return Err(Refusal::Malformed {
             reason: format!(

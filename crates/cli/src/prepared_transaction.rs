@@ -48,6 +48,8 @@ struct Document {
     sponsor: Option<Name>,
     #[serde(skip_serializing_if = "Option::is_none")]
     abi_fingerprint: Option<AbiFingerprint>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    incarnation: Option<u32>,
     #[serde(default)]
     replaced_state: ReplacedState,
     #[serde(default)]
@@ -284,6 +286,7 @@ impl PreparedTransaction {
             salt,
             sponsor: self.body.options.sponsor,
             abi_fingerprint: self.body.options.abi_fingerprint,
+            incarnation: self.body.options.incarnation,
             replaced_state: self.replaced_state.clone(),
             is_forced: self.is_forced,
             signatures: self.signatures.clone(),
@@ -303,6 +306,7 @@ impl PreparedTransaction {
             salt,
             sponsor,
             abi_fingerprint,
+            incarnation,
             replaced_state,
             is_forced,
             signatures,
@@ -326,6 +330,7 @@ impl PreparedTransaction {
             options: TransactionOptions {
                 sponsor,
                 abi_fingerprint,
+                incarnation,
             },
         };
         for (public_key, signature) in &signatures {

@@ -201,7 +201,7 @@ impl BorshDeserialize for Account {
         let (
             (window, storage_quota_bytes, can_deploy, threshold, keys),
             (is_banned, unpaid_us, role, sponsorship),
-        ) = read_extended(reader)?;
+        ) = read_extended(u8::deserialize_reader(reader)?, reader)?;
         Ok(Self {
             window,
             storage_quota_bytes,
@@ -271,7 +271,8 @@ impl BorshSerialize for ContractRecord {
 
 impl BorshDeserialize for ContractRecord {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let ((latest_deployment_slot, versions), is_paused) = read_extended(reader)?;
+        let ((latest_deployment_slot, versions), is_paused) =
+            read_extended(u8::deserialize_reader(reader)?, reader)?;
         Ok(Self {
             latest_deployment_slot,
             versions,

@@ -51,11 +51,12 @@ pub(crate) fn write_extended<E: BorshSerialize + Default + PartialEq>(
     }
 }
 
-/// Reads what [`write_extended`] wrote.
+/// Reads what [`write_extended`] wrote after its first byte, `version`.
 pub(crate) fn read_extended<F: BorshDeserialize, E: BorshDeserialize + Default + PartialEq>(
+    version: u8,
     reader: &mut impl Read,
 ) -> io::Result<(F, E)> {
-    match u8::deserialize_reader(reader)? {
+    match version {
         1 => Ok((F::deserialize_reader(reader)?, E::default())),
         2 => Ok((F::deserialize_reader(reader)?, read_extension(reader)?)),
         actual => Err(create_decode_error(format!(

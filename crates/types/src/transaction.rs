@@ -19,9 +19,13 @@ pub const MAX_AUTHORIZATIONS: usize = 16;
 /// An encoding of up to this size, which covers a usual game action, needs no allocation of its own.
 const INLINE_ENCODING_BYTES: usize = 200;
 const CACHE_LINE_BYTES: usize = 64;
+/// The format of a transaction that names an incarnation.
+const FORMAT_3: u8 = 3;
+/// Format 3 counts its calls, and no protocol version allows another number.
+const CALL_COUNT: u8 = 1;
 
 define_byte_array!(
-    /// The big-endian `expiry_slot` (8 bytes), then the first 24 bytes of the transaction's digest.
+    /// The big-endian `expiry_slot` (8 bytes), then 24 bytes of a digest; see [`Transaction::compute_id`].
     TransactionId, 32
 );
 
@@ -44,13 +48,15 @@ define_byte_array!(
     AbiFingerprint, 8
 );
 
-/// The fields that transaction format 2 adds. A transaction that sets none has format 1.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// The fields that the transaction formats 2 and 3 add. A transaction that sets none has format 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TransactionOptions {
     /// The account that pays in place of the sender, under its [`Sponsorship`](crate::Sponsorship).
     pub sponsor: Option<Name>,
     /// The fingerprint of the action that `args` were encoded for.
     pub abi_fingerprint: Option<AbiFingerprint>,
+    /// The number of the latest recovery of the chain that the signer knows. It selects format 3.
+    pub incarnation: Option<u32>,
 }
 
 /// One action that a sender asks the chain to run.
@@ -68,24 +74,65 @@ pub struct Transaction {
     pub max_cpu_us: u64,
     /// The last slot whose block may hold the transaction.
     pub expiry_slot: u64,
-    /// Distinguishes transactions that are otherwise equal.
+    /// Distinguishes calls that are otherwise equal. In format 3 it is the idempotency key.
     pub salt: u64,
-    /// The sponsor and the ABI fingerprint.
+    /// The sponsor, the ABI fingerprint and the incarnation.
     pub options: TransactionOptions,
 }
 
 impl BorshSerialize for Transaction {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let extension = (self.options.sponsor, self.options.abi_fingerprint);
+        if let Some(incarnation) = self.options.incarnation {
+            let terms = (self.max_cpu_us, incarnation, extension);
+            return (self.get_identity(), terms).serialize(writer);
+        }
         let call = (&self.sender, &self.contract, &self.action, &self.args);
         let fields = (call, self.max_cpu_us, self.expiry_slot, self.salt);
-        write_extended(&fields, &self.options, writer)
+        write_extended(&fields, &extension, writer)
     }
 }
 
 impl BorshDeserialize for Transaction {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let ((sender, contract, action, args, max_cpu_us, expiry_slot, salt), options) =
-            read_extended(reader)?;
+        let format = u8::deserialize_reader(reader)?;
+        let (sender, contract, action, args, max_cpu_us, expiry_slot, salt, extension);
+        let mut incarnation = None;
+        match format {
+            1 | 2 => {
+                (
+                    (
+                        sender,
+                        contract,
+                        action,
+                        args,
+                        max_cpu_us,
+                        expiry_slot,
+                        salt,
+                    ),
+                    extension,
+                ) = read_extended(format, reader)?;
+            }
+            FORMAT_3 => {
+                sender = Name::deserialize_reader(reader)?;
+                let call_count = u8::deserialize_reader(reader)?;
+                if call_count != CALL_COUNT {
+                    return Err(create_decode_error(format!(
+                        "transaction has {call_count} calls, expected {CALL_COUNT}"
+                    )));
+                }
+                (contract, action, args, expiry_slot, salt, max_cpu_us) =
+                    BorshDeserialize::deserialize_reader(reader)?;
+                incarnation = Some(u32::deserialize_reader(reader)?);
+                extension = BorshDeserialize::deserialize_reader(reader)?;
+            }
+            _ => {
+                return Err(create_decode_error(format!(
+                    "unsupported format version {format}, expected 1 to {FORMAT_3}"
+                )));
+            }
+        }
+        let (sponsor, abi_fingerprint) = extension;
         Ok(Self {
             sender,
             contract,
@@ -94,7 +141,11 @@ impl BorshDeserialize for Transaction {
             max_cpu_us,
             expiry_slot,
             salt,
-            options,
+            options: TransactionOptions {
+                sponsor,
+                abi_fingerprint,
+                incarnation,
+            },
         })
     }
 }
@@ -111,9 +162,30 @@ impl Transaction {
         self.contract != Name::SYSTEM || self.action.as_str() == "retry_call"
     }
 
-    /// Returns the id, which does not depend on the signatures.
+    /// Returns the id, which does not depend on the signatures. In format 3 it does not depend on
+    /// `max_cpu_us` or `options` either, so at most one of the copies that differ in those runs.
     pub fn compute_id(&self) -> TransactionId {
-        TransactionId::new(self.expiry_slot, &compute_digest(&encode(self)))
+        let encoded = encode(self);
+        self.derive_id(&encoded, || compute_digest(&encoded))
+    }
+
+    /// Returns the fields that start format 3 and that its id covers.
+    fn get_identity(&self) -> impl BorshSerialize {
+        let call = (&self.contract, &self.action, &self.args);
+        let calls = (CALL_COUNT, call);
+        (FORMAT_3, &self.sender, calls, self.expiry_slot, self.salt)
+    }
+
+    /// `encoded` starts with the encoding of `self`, whose digest `get_digest` returns.
+    fn derive_id(&self, encoded: &[u8], get_digest: impl FnOnce() -> Hash) -> TransactionId {
+        let digest = match self.options.incarnation {
+            Some(_) => {
+                let identity = &encoded[..get_encoded_length(&self.get_identity())];
+                Hash::of_parts(&[b"meterchain/transaction-id/v1", identity])
+            }
+            None => get_digest(),
+        };
+        TransactionId::new(self.expiry_slot, &digest)
     }
 
     /// Returns the 32 bytes that each key signs on the chain `chain_id`.
@@ -161,7 +233,7 @@ impl SignedTransaction {
     pub fn new(body: Transaction, authorizations: Vec<Authorization>) -> Self {
         let encoded = encode(&(&body, &authorizations));
         let digest = compute_digest(&encoded[..get_encoded_length(&body)]);
-        let id = TransactionId::new(body.expiry_slot, &digest);
+        let id = body.derive_id(&encoded, || digest);
         Self(Arc::new(SignedParts {
             id,
             digest,

@@ -286,6 +286,41 @@ fn receipts_of_every_trap_are_stable() {
 }
 
 #[test]
+fn transaction_format_3_is_stable() {
+    let chain = TestChain::new(&create_fixed_genesis());
+    let transaction = Transaction {
+        sender: parse_name("player0"),
+        contract: parse_name("arcade"),
+        action: parse_name("raid"),
+        args: vec![1, 0, 0, 0],
+        max_cpu_us: 1_000,
+        expiry_slot: 3_600_000_000,
+        salt: 0x1122_3344_5566_7788,
+        options: TransactionOptions {
+            sponsor: Some(parse_name("arcade")),
+            abi_fingerprint: Some(AbiFingerprint([1, 2, 3, 4, 5, 6, 7, 8])),
+            incarnation: Some(2),
+        },
+    };
+    let signed = chain.sign_transaction(transaction.clone());
+    assert_encoding("v5_signed_transaction", &signed);
+    assert_golden("v5_transaction_id", signed.id().0);
+    assert_eq!(transaction.compute_id(), signed.id());
+
+    let call_count_offset = 1 + get_encoded_length(&transaction.sender);
+    for (offset, value, expected) in [
+        (0, 4, "unsupported format version 4, expected 1 to 3"),
+        (call_count_offset, 0, "transaction has 0 calls, expected 1"),
+        (call_count_offset, 2, "transaction has 2 calls, expected 1"),
+    ] {
+        let mut bytes = encode(&transaction);
+        bytes[offset] = value;
+        let error = decode::<Transaction>(&bytes).unwrap_err();
+        assert_eq!(error.to_string(), expected);
+    }
+}
+
+#[test]
 fn formats_of_version_2_are_stable() {
     let chain = TestChain::new(&create_fixed_genesis());
     let (account, contract) = (parse_name("alice"), parse_name("arcade"));
@@ -293,6 +328,7 @@ fn formats_of_version_2_are_stable() {
     transaction.options = TransactionOptions {
         sponsor: Some(contract),
         abi_fingerprint: Some(AbiFingerprint([1, 2, 3, 4, 5, 6, 7, 8])),
+        incarnation: None,
     };
     assert_encoding(
         "v2_signed_transaction",

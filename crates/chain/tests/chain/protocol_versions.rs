@@ -131,10 +131,12 @@ fn version_1_knows_nothing_of_version_2() {
         TransactionOptions {
             sponsor: Some(account),
             abi_fingerprint: None,
+            incarnation: None,
         },
         TransactionOptions {
             sponsor: None,
             abi_fingerprint: Some(AbiFingerprint::ZERO),
+            incarnation: None,
         },
     ] {
         let transaction = chain.sign_transaction(Transaction {

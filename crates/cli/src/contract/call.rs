@@ -74,6 +74,7 @@ impl CallOptions {
             options: TransactionOptions {
                 sponsor: self.sponsor,
                 abi_fingerprint,
+                incarnation: None,
             },
         };
         if self.simulate {

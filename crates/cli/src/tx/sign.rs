@@ -190,6 +190,7 @@ impl RequestEncoder {
             options: TransactionOptions {
                 sponsor,
                 abi_fingerprint,
+                incarnation: None,
             },
         };
         let needs_base = match call.decode_system_action().filter(|_| is_checked) {

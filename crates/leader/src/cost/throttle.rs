@@ -35,8 +35,11 @@ const MAX_ACTION_COUNT: usize = 4;
 type ExternalKey = (ActionKey, TransactionOptions);
 
 fn get_external_key(transaction: &Transaction) -> Option<ExternalKey> {
-    (transaction.options != TransactionOptions::default())
-        .then(|| (get_action_key(transaction), transaction.options))
+    let options = TransactionOptions {
+        incarnation: None,
+        ..transaction.options
+    };
+    (options != TransactionOptions::default()).then(|| (get_action_key(transaction), options))
 }
 
 struct Record<K> {

@@ -32,6 +32,8 @@ pub struct Rules {
     pub resources: Option<ResourceRules>,
     /// Whether a transaction may name a sponsor or an ABI fingerprint.
     pub has_transaction_options: bool,
+    /// Whether a transaction may have format 3, with an incarnation and an idempotency key.
+    pub has_idempotency_keys: bool,
     /// How many variants of [`SystemAction`](crate::SystemAction) exist, counted from the first.
     pub system_action_count: usize,
     /// How many calls a contract may make after a draw. They run once its action has returned.
@@ -70,6 +72,7 @@ impl Rules {
         commitment: Commitment::Hashed,
         resources: None,
         has_transaction_options: false,
+        has_idempotency_keys: false,
         system_action_count: 9,
         max_deferred_calls: 0,
         has_isolated_draws: false,
@@ -93,6 +96,7 @@ impl Rules {
         commitment: Commitment::Ordered,
         resources: Some(ResourceRules::V2),
         has_transaction_options: true,
+        has_idempotency_keys: false,
         system_action_count: 14,
         max_deferred_calls: 128,
         has_isolated_draws: false,
@@ -141,6 +145,7 @@ impl Rules {
     pub const V5: &'static Self = &Self {
         version: 5,
         has_ordered_times: true,
+        has_idempotency_keys: true,
         resources: Some(ResourceRules::V3),
         ..*Self::V4
     };

@@ -88,6 +88,7 @@ class Transaction:
     has_extension: bool
     size_bytes: int
     sponsor: str | None
+    incarnation: int | None = None
 
     @property
     def payer(self) -> str:
@@ -230,15 +231,24 @@ class Block:
 
 def read_signed_transaction(reader: Reader) -> Transaction:
     start = reader.offset
-    has_extension = reader.read_has_extension()
-    sender, contract, action = reader.read_name(), reader.read_name(), reader.read_name()
-    args = reader.read_bytes()
-    max_cpu_us, expiry_slot, _salt = (reader.read_integer() for _ in range(3))
-    sponsor = None
-    if has_extension:
+    if (version := reader.read_integer(1)) not in (1, 2, 3):
+        raise FormatError(f"expected version 1 to 3 at offset {start}, got {version}")
+    sender = reader.read_name()
+    if version == 3 and (call_count := reader.read_integer(1)) != 1:
+        raise FormatError(f"expected 1 call at offset {reader.offset - 1}, got {call_count}")
+    contract, action, args = reader.read_name(), reader.read_name(), reader.read_bytes()
+    sponsor = incarnation = None
+    if version == 3:
+        expiry_slot, _salt = reader.read_integer(), reader.read_integer()
+        digest = hash_bytes(b"meterchain/transaction-id/v1", reader.get_bytes_since(start))
+        max_cpu_us, incarnation = reader.read_integer(), reader.read_integer(4)
+    else:
+        max_cpu_us, expiry_slot, _salt = (reader.read_integer() for _ in range(3))
+    if version > 1:
         sponsor = reader.read_name() if reader.read_integer(1) else None
         reader.read_fixed(8 * reader.read_integer(1))  # ABI fingerprint
-    digest = hash_bytes(b"meterchain/transaction/v1", reader.get_bytes_since(start))
+    if version < 3:
+        digest = hash_bytes(b"meterchain/transaction/v1", reader.get_bytes_since(start))
     public_keys = [reader.read_fixed(1 + 32 + 64)[1:33].hex() for _ in reader.read_count()]
     return Transaction(
         id=(expiry_slot.to_bytes(8, "big") + digest[:24]).hex(),
@@ -249,9 +259,10 @@ def read_signed_transaction(reader: Reader) -> Transaction:
         max_cpu_us=max_cpu_us,
         expiry_slot=expiry_slot,
         public_keys=public_keys,
-        has_extension=has_extension,
+        has_extension=version > 1,
         size_bytes=reader.offset - start,
         sponsor=sponsor,
+        incarnation=incarnation,
     )
 
 

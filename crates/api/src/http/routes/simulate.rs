@@ -394,6 +394,7 @@ fn resolve_unsigned_request(
         options: TransactionOptions {
             sponsor,
             abi_fingerprint,
+            incarnation: None,
         },
     };
     // A view without a sender is a read, which no ban forbids.
