@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 const MAX_REFUSAL_COUNT: usize = 4;
 const PERIOD_SLOTS: u64 = 8;
 
-/// Runs [`ChainState::check_deployment`] at most once for a refused id, and at a limited rate.
+/// Runs [`ChainState::check_deployment`] at most once for a refused id and limit, and at a limited rate.
 #[derive(Default)]
 pub(crate) struct DeploymentChecker(Mutex<Refusals>);
 
@@ -19,7 +19,7 @@ pub(crate) struct DeploymentChecker(Mutex<Refusals>);
 struct Refusals {
     /// The epoch whose rules gave each refusal. Anyone can resend a refused transaction, so a
     /// repetition must not count against its sender.
-    by_id: BTreeMap<TransactionId, (u64, Refusal)>,
+    by_copy: BTreeMap<(TransactionId, u64), (u64, Refusal)>,
     period: u64,
     sender_counts: HashMap<Name, usize>,
 }
@@ -38,9 +38,12 @@ impl DeploymentChecker {
         if slot / PERIOD_SLOTS > refusals.period {
             refusals.period = slot / PERIOD_SLOTS;
             refusals.sender_counts.clear();
-            refusals.by_id.retain(|id, _| id.expiry_slot() >= slot);
+            refusals
+                .by_copy
+                .retain(|(id, _), _| id.expiry_slot() >= slot);
         }
-        if let Some((epoch, refusal)) = refusals.by_id.get(&transaction.id())
+        let copy = (transaction.id(), transaction.max_cpu_us);
+        if let Some((epoch, refusal)) = refusals.by_copy.get(&copy)
             && *epoch == state.epoch.epoch
         {
             return Err(refusal.clone());
@@ -57,7 +60,7 @@ impl DeploymentChecker {
                 .sender_counts
                 .entry(transaction.sender)
                 .or_default() += 1;
-            (refusals.by_id).insert(transaction.id(), (state.epoch.epoch, refusal.clone()));
+            (refusals.by_copy).insert(copy, (state.epoch.epoch, refusal.clone()));
         })
     }
 }

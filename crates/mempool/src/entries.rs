@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, hash_map};
 
 use ahash::{HashMap, HashSet};
-use meterchain_types::{Authorization, Name, Refusal, SignedTransaction, TransactionId};
+use meterchain_types::{
+    Authorization, Name, Refusal, SignedTransaction, Transaction, TransactionId, TransactionOptions,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Lane;
@@ -76,6 +78,13 @@ pub(crate) struct Entry {
     pub transaction: SignedTransaction,
 }
 
+/// What a copy of a transaction does not share with the others of its id.
+struct SpareCopy {
+    max_cpu_us: u64,
+    options: TransactionOptions,
+    authorizations: Vec<Authorization>,
+}
+
 /// Transactions by id, and by lane and order of arrival. The totals change only together with an entry.
 #[derive(Default)]
 pub(crate) struct Entries {
@@ -87,8 +96,8 @@ pub(crate) struct Entries {
     lane_totals: [MempoolStatus; Lane::ALL.len()],
     bills: PendingBills,
     sender_totals: HashMap<Name, MempoolStatus>,
-    /// The authorizations of the latest valid copy of an entry that other keys have signed.
-    spare_authorizations: HashMap<TransactionId, Vec<Authorization>>,
+    /// The latest valid copy of an entry that has other keys, another limit or other options.
+    spare_copies: HashMap<TransactionId, SpareCopy>,
     /// The unexpired transactions whose entries became invalid. They stay pending, since they run
     /// if the key is restored or the ban ends.
     invalidated: BTreeMap<TransactionId, SignedTransaction>,
@@ -161,31 +170,46 @@ impl Entries {
         self.get(id).or_else(|| self.invalidated.get(id))
     }
 
-    /// Returns whether a pending transaction or its spare copy has the id and the keys of `transaction`.
+    /// Returns whether a pending transaction has the body of `transaction`.
+    pub fn contains_body(&self, transaction: &SignedTransaction) -> bool {
+        (self.get_pending(&transaction.id()))
+            .is_some_and(|entry| entry.body() == transaction.body())
+    }
+
+    /// Returns whether a pending transaction or its spare copy has the body and the keys of `transaction`.
     pub fn contains_copy(&self, transaction: &SignedTransaction) -> bool {
-        let has_same_keys = |authorizations: &[Authorization]| {
+        let is_equal = |max_cpu_us, options, authorizations: &[Authorization]| {
             let get_key = |authorization: &Authorization| authorization.public_key;
-            (authorizations.iter().map(get_key))
-                .eq(transaction.authorizations().iter().map(get_key))
+            (max_cpu_us, options) == (transaction.max_cpu_us, transaction.options)
+                && (authorizations.iter().map(get_key))
+                    .eq(transaction.authorizations().iter().map(get_key))
         };
         self.get_pending(&transaction.id()).is_some_and(|entry| {
-            has_same_keys(entry.authorizations())
-                || (self.spare_authorizations.get(&entry.id()))
-                    .is_some_and(|spare| has_same_keys(spare))
+            is_equal(entry.max_cpu_us, entry.options, entry.authorizations())
+                || (self.spare_copies.get(&entry.id())).is_some_and(|spare| {
+                    is_equal(spare.max_cpu_us, spare.options, &spare.authorizations)
+                })
         })
     }
 
-    /// Keeps the authorizations of `transaction`, whose id must have an entry.
+    /// Keeps `transaction`, whose id must have an entry, in case that entry becomes invalid.
     pub fn set_spare_copy(&mut self, transaction: &SignedTransaction) {
-        (self.spare_authorizations).insert(transaction.id(), transaction.authorizations().to_vec());
+        let spare = SpareCopy {
+            max_cpu_us: transaction.max_cpu_us,
+            options: transaction.options,
+            authorizations: transaction.authorizations().to_vec(),
+        };
+        self.spare_copies.insert(transaction.id(), spare);
     }
 
     pub fn get_spare_copy(&self, id: &TransactionId) -> Option<SignedTransaction> {
-        let authorizations = self.spare_authorizations.get(id)?.clone();
-        Some(SignedTransaction::new(
-            self.get_pending(id)?.body().clone(),
-            authorizations,
-        ))
+        let spare = self.spare_copies.get(id)?;
+        let body = Transaction {
+            max_cpu_us: spare.max_cpu_us,
+            options: spare.options,
+            ..self.get_pending(id)?.body().clone()
+        };
+        Some(SignedTransaction::new(body, spare.authorizations.clone()))
     }
 
     /// Moves the entry `id`, if there is one, out of the pool. It is dropped if the kept transactions
@@ -195,21 +219,21 @@ impl Entries {
             return;
         };
         let total_bytes = self.invalidated_bytes + transaction.as_bytes().len();
-        let spare = self.spare_authorizations.remove_entry(id);
+        let spare = self.spare_copies.remove_entry(id);
         self.remove(id);
         if total_bytes <= config.max_bytes / INVALIDATED_BYTES_DIVISOR
             && self.invalidated.len() < config.max_transactions
         {
             self.invalidated_bytes = total_bytes;
             self.invalidated.insert(*id, transaction);
-            self.spare_authorizations.extend(spare);
+            self.spare_copies.extend(spare);
         }
     }
 
     fn remove_invalidated(&mut self, id: &TransactionId) {
         if let Some(transaction) = self.invalidated.remove(id) {
             self.invalidated_bytes -= transaction.as_bytes().len();
-            self.spare_authorizations.remove(id);
+            self.spare_copies.remove(id);
         }
     }
 
@@ -315,7 +339,7 @@ impl Entries {
             self.remove_invalidated(id);
             return None;
         };
-        self.spare_authorizations.remove(id);
+        self.spare_copies.remove(id);
         self.totals.subtract_transaction(&transaction);
         self.bills.release_bill(&transaction);
         if let hash_map::Entry::Occupied(mut totals) = self.sender_totals.entry(transaction.sender)

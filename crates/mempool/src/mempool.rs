@@ -82,9 +82,10 @@ struct StateLimits {
 #[derive(Clone, Copy)]
 enum StoredCopy {
     None,
-    /// A valid copy, or one with the same keys.
+    /// A valid copy, or one with the same body and keys.
     Equivalent,
-    InvalidWithOtherKeys,
+    /// An invalid copy with another body or other keys.
+    OtherInvalid,
 }
 
 impl StoredCopy {
@@ -93,7 +94,7 @@ impl StoredCopy {
         match self {
             Self::None => false,
             Self::Equivalent => true,
-            Self::InvalidWithOtherKeys => matches!(refusal, Refusal::InvalidSignature {}),
+            Self::OtherInvalid => matches!(refusal, Refusal::InvalidSignature {}),
         }
     }
 }
@@ -373,8 +374,8 @@ impl Mempool {
             _ => Err(AdmissionResult::Refused(Refusal::InvalidSignature {})),
         });
         refine_checks(&mut checks, batch, |transaction, origin, limits| {
-            // A copy with other keys has the body of its entry, which has passed.
-            if is_deployment(transaction) && self.pool.read().entries.contains(&transaction.id()) {
+            // The body of a pending transaction has passed.
+            if is_deployment(transaction) && self.pool.read().entries.contains_body(transaction) {
                 return Ok(limits);
             }
             match (
@@ -446,11 +447,11 @@ impl Pool {
         } else if self.entries.contains(&id) || self.entries.contains_copy(transaction) {
             StoredCopy::Equivalent
         } else {
-            StoredCopy::InvalidWithOtherKeys
+            StoredCopy::OtherInvalid
         }
     }
 
-    /// The id does not cover the keys, so a copy with other keys passes.
+    /// A copy that differs in what the id does not cover passes.
     fn check_not_pending(&self, transaction: &SignedTransaction) -> Result<(), AdmissionResult> {
         if self.entries.contains(&transaction.id()) && self.entries.contains_copy(transaction) {
             Err(AdmissionResult::Pending)
@@ -479,12 +480,11 @@ impl Pool {
     }
 
     fn check_limits(&self, transaction: &SignedTransaction, limits: StateLimits) -> Check {
-        let id = transaction.id();
-        if self.entries.contains(&id) {
+        if self.entries.contains(&transaction.id()) {
             return Ok(limits);
         }
-        // A pending id has passed this check once, so its block decides whether the allowance suffices.
-        let payer_us = limits.payer_us.filter(|_| !self.entries.is_pending(&id));
+        // A pending body has passed this check once, so its block decides whether the allowance suffices.
+        let payer_us = (limits.payer_us).filter(|_| !self.entries.contains_body(transaction));
         let allowances = payer_us.map(|payer_us| Allowances {
             payer_us,
             sponsored_us: limits.sponsored_us,

@@ -14,6 +14,7 @@ mod formats;
 mod genesis;
 mod history;
 mod honest_blocks;
+mod idempotency;
 mod overflows;
 mod owed_calls;
 mod parallel;

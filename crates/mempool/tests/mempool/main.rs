@@ -5,6 +5,7 @@ mod authorization;
 mod cold_reads;
 mod finalization;
 mod fixture;
+mod idempotency;
 mod overload;
 mod scheduling;
 mod selection;
