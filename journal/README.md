@@ -11,4 +11,5 @@ current figures.
 | [`measurements/`](measurements) | Runs of whole networks |
 | [`reviews/`](reviews) | Independent checks of the promises, and what they found |
 | [`bugs/open/`](bugs/open) | Bugs that have an expected-failure test, with the attempts that failed |
+| [`bugs/limits/`](bugs/limits) | Reported bugs that are inherent in the design, with the reason |
 | [`bugs/fixed/`](bugs/fixed) | Fixed bugs by area, with their cause and their test |

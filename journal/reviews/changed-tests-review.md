@@ -46,8 +46,8 @@ The additional `each_block_that_arrives_after_the_leader_timeout_discards_a_draf
 | G3 excepts a transaction that a final block makes invalid | **Weaker**, as the cost of a fix: such entries filled the pool |
 | An empty producer starts from a snapshot after 30 s without a peer that has block 1 | **Weaker**, as the cost of a fix. With the other producers down for 45 s and a pruning follower up, it kept no earlier block. `storage.archive` prevents that |
 | G4 names the node as the source of the error | It never held for a proxy's error |
-| G6 adds resource charges to `time_exceeded`; a reservation is said to stop only `max_cpu_us` | The billing page of 0.3.0 stated both limits. [A producer can still end a drawn run](../bugs/open/producer-ends-drawn-run.md) |
-| The runbook dropped "does not vote twice", and billing that `player_allowance_us` "is what one account can cost" | **Reworded without a fix.** Both are known issues with expected failures: [votes](../bugs/open/released-vote-conflicts.md), [allowances](../bugs/fixed/contracts/window-first-day.md) |
+| G6 adds resource charges to `time_exceeded`; a reservation is said to stop only `max_cpu_us` | The billing page of 0.3.0 stated both limits. [A producer can still end a drawn run](../bugs/limits/producer-ends-drawn-run.md) |
+| The runbook dropped "does not vote twice", and billing that `player_allowance_us` "is what one account can cost" | **Reworded without a fix.** Both are known issues with expected failures: [votes](../bugs/limits/released-vote-conflicts.md), [allowances](../bugs/fixed/contracts/window-first-day.md) |
 | Version 3 falls short of P4 | Its rules are released; version 4 has the fix |
 
 ## The fixes of draws, links and clocks

@@ -4,7 +4,7 @@ A review listed the places where the manual promises less than the brief. Those 
 bug file and a known issue. These remain:
 
 - **Final blocks are never lost.** No program can keep a block once every copy is destroyed, or pruned on the
-  operator's instruction. The avoidable case is [volume snapshots](../bugs/open/volume-snapshots-replace-blocks.md).
+  operator's instruction. The avoidable case is [volume snapshots](../bugs/limits/volume-snapshots-replace-blocks.md).
 - **Refused the same way at every node.** The verdict in a block is the same everywhere. Before that, nodes at
   different heights or with different pending bills know different things, and agreeing on each refusal would put
   it through consensus. The brief allows refusals during partitions.

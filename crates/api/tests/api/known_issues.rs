@@ -1,28 +1,11 @@
 //! Tests that are expected to fail. The README lists these issues.
 
-use crate::server::{create_config, run_test, run_with_config};
+use crate::server::{create_config, run_with_config};
 use futures::StreamExt;
 use futures::future::select_all;
 use meterchain_api::ApiConfig;
 use std::time::Duration;
 use tokio::time::timeout;
-
-#[test]
-#[should_panic(expected = "known issue: a receipt precedes its block's storage")]
-fn known_issue_follower_stores_a_block_before_it_sends_a_receipt() {
-    run_test(async |mut server| {
-        let mut socket = server.open_socket("").await;
-        let batch = [server.chain.sign_roll("player0")];
-        server.certify_block(&batch);
-        socket.submit_transaction(&batch[0]).await;
-        let height = socket.receive_message("result").await["receipt"]["height"].as_u64();
-        let stored_height = server.history.get_final_height().unwrap();
-        assert!(
-            stored_height >= height,
-            "known issue: a receipt precedes its block's storage"
-        );
-    });
-}
 
 #[test]
 #[should_panic(expected = "known issue: raw blocks are public")]

@@ -386,19 +386,6 @@ fn only_a_change_of_an_account_under_version_4_has_a_base() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: version 3 reinstates a revoked key")]
-fn known_issue_pending_change_undoes_a_revocation_under_version_3() {
-    let chain = TestChain::with_rules(Rules::V3);
-    let [earlier, later] = ["lost", "new"].map(|name| create_key_change(derive_full_key(name)));
-    let pending = chain.create_system_transaction("operator", &earlier);
-    let error_code = run_overtaken(&chain, pending, "operator", &later);
-    assert!(
-        error_code.is_some(),
-        "known issue: version 3 reinstates a revoked key"
-    );
-}
-
-#[test]
 fn holder_cannot_make_a_reduction_of_its_role_stale() {
     let (mut chain, account) = (TestChain::default(), parse_name("player0"));
     let create_change = |update: fn(&mut Role)| {

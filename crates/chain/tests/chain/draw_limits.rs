@@ -365,16 +365,6 @@ fn reserve_again_after_draw(rules: &'static Rules) -> Option<ErrorCode> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a limit cancels a draw under version 2")]
-fn known_issue_tightest_limit_cancels_a_loss_under_version_2() {
-    let error_code = reserve_again_after_draw(Rules::V2);
-    assert_eq!(
-        error_code, None,
-        "known issue: a limit cancels a draw under version 2"
-    );
-}
-
-#[test]
 fn callee_between_the_reservation_and_the_draw_cancels_no_loss() {
     for (rules, callee_loop) in Rules::ALL
         .into_iter()
@@ -416,36 +406,4 @@ fn deep_paths_of_a_players_keys_cancel_no_loss() {
         .unwrap();
     assert_eq!(report.entries[0].receipt.error_code, None);
     assert!(report.runs[0].cost.deferred_ns < 1_000_000);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a producer ends a run after its draw")]
-fn known_issue_producer_ends_a_fast_run_after_its_draw() {
-    let chain = TestChain::default();
-    let script = [&DRAW[..], &[Loop(30_000)]].concat();
-    let block = build_script_block(&chain, &script, 5_000);
-    let verdict = check_rebuilt(&chain, &block, |entry| {
-        entry.receipt.error_code = Some(ErrorCode::TimeExceeded {
-            checkpoint_index: 0,
-        });
-        entry.receipt.cpu_us = 51;
-    });
-    assert!(
-        verdict.is_err(),
-        "known issue: a producer ends a run after its draw"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: resources cancel a draw under version 2")]
-fn known_issue_resources_cancel_a_loss_after_a_callee_under_version_2() {
-    let chain = TestChain::with_rules(Rules::V2);
-    let callback = create_call(&[Loop(200_000)]);
-    let script = [&DRAW[..1], &callback, &[Draw(256); 10]].concat();
-    let receipt = run_with_tightest_limit(|limit_us| run_limited(&chain, &script, limit_us));
-    assert_ne!(
-        receipt.error_code,
-        Some(ErrorCode::ResourcesExceeded),
-        "known issue: resources cancel a draw under version 2"
-    );
 }

@@ -110,34 +110,3 @@ fn cpu_exceeded_at_the_exit_does_not_replace_an_overflow() {
         );
     }
 }
-
-#[test]
-#[should_panic(expected = "known issue: a WebAssembly addition wraps")]
-fn known_issue_module_without_overflow_checks_wraps() {
-    let text = r#"(memory 1) (func (export "add") (drop (i64.add (i64.const 0x7fffffffffffffff) (i64.const 1))))"#;
-    let mut chain = create_chain(Rules::LATEST, wat::parse_str(text).unwrap());
-    let receipt =
-        chain.run_transaction(chain.create_transaction("player0", "probe", "add", Vec::new()));
-    assert!(
-        receipt.error_code.is_some(),
-        "known issue: a WebAssembly addition wraps"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: an action outlasts the overflow of its call")]
-fn known_issue_action_stands_if_its_call_after_a_draw_overflows() {
-    let script = [
-        Step::Reserve(2_000_000),
-        Step::Draw(1),
-        Step::CallNested(1),
-        Step::Overflow,
-    ];
-    let receipt = TestChain::default().run_script(&script);
-    assert_eq!(receipt.calls[0].error_code, Some(ArithmeticOverflow));
-    assert_eq!(
-        receipt.charged_us(),
-        0,
-        "known issue: an action outlasts the overflow of its call"
-    );
-}

@@ -508,19 +508,6 @@ fn replaced_network_key_excludes_a_running_producer() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a node without peers serves abandoned blocks")]
-fn known_issue_node_without_peers_serves_no_abandoned_block() {
-    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 10");
-    devnet.wait_for_height("f0", 2);
-    abandon_follower(&devnet);
-    start_node(&devnet, "f0");
-    assert!(
-        get_json(&devnet.get_url("f0"), "/v1/blocks/1").is_err(),
-        "known issue: a node without peers serves abandoned blocks"
-    );
-}
-
-#[test]
 fn chain_is_not_created_over_archived_blocks() {
     let workspace = Workspace::new();
     workspace.run_json("devnet backfill --dir net --producers 1 --accounts 10 --blocks 300 --transactions-per-block 1");

@@ -36,26 +36,3 @@ fn second_node_stays_out_of_the_mesh_while_it_sees_votes_of_the_first() {
     // Once no such votes arrive, the second node replaces the first.
     cluster.wait_for_views(5);
 }
-
-#[test]
-#[should_panic(expected = "known issue: two nodes vote with one key")]
-fn known_issue_second_node_joins_while_the_first_is_cut_off() {
-    let (mut cluster, duplicate_index) = start_with_duplicate();
-    // Producer 1 returns at an address that node 0 does not know, and dials the second node.
-    cluster.processes.remove(&1);
-    let spare_index = cluster.add_node();
-    cluster.addresses[1] = cluster.addresses[spare_index];
-    cluster.addresses[0] = cluster.addresses[duplicate_index];
-    cluster.start_producer(1);
-    let statuses = [0, duplicate_index].map(|index| cluster.get_consensus(index).status.clone());
-    let are_both_voting =
-        || (statuses.iter()).all(|status| status.get_gate_state() == GateState::Voting);
-    let deadline = Instant::now() + Duration::from_secs(100);
-    wait_until("both nodes vote, or the deadline", || {
-        are_both_voting() || Instant::now() > deadline
-    });
-    assert!(
-        !are_both_voting(),
-        "known issue: two nodes vote with one key"
-    );
-}

@@ -410,16 +410,3 @@ fn only_a_quorum_of_extreme_reports_limits_the_block() {
         ]
     );
 }
-
-#[test]
-#[should_panic(expected = "known issue: voters that only report enlarge blocks")]
-fn known_issue_voters_that_report_without_voting_enlarge_no_block() {
-    // Six of the fast voters withhold their votes in this turn only, so the quorum needs the slow ones.
-    let slowdown = 5;
-    let outcome = Network::new(&[(14, 1), (6, slowdown)], |_| 1).run_turn();
-    assert!(
-        outcome.cost_ms * u128::from(slowdown)
-            < meterchain_types::timing::CERTIFICATION_TIMEOUT.as_millis(),
-        "known issue: voters that only report enlarge blocks"
-    );
-}

@@ -28,16 +28,6 @@ fn clocks_that_step_cost_no_slot_while_others_keep_the_agreed_time() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: clocks that are wrong from the start stall the chain")]
-fn known_issue_clocks_that_never_agreed_stall_the_chain() {
-    let report = run_checked(&create_scenario(0, 3, -3_600_000));
-    assert!(
-        report.get_count("chain.final_blocks") >= 24,
-        "known issue: clocks that are wrong from the start stall the chain"
-    );
-}
-
-#[test]
 fn restart_after_a_correction_of_most_clocks_leaves_one_time() {
     let mut scenario = Scenario::new(1, 4, 24_000);
     let slow_clock = Fault::ClockJump { offset_ms: -4_000 };
@@ -101,15 +91,6 @@ fn count_blocks_after_an_outage(restarted_indexes: Range<usize>, offset_ms: i64)
     blocks
         .filter(|(time_ms, _)| (30_000..50_000).contains(time_ms))
         .count()
-}
-
-#[test]
-#[should_panic(expected = "known issue: a clock that is behind at a restart costs slots")]
-fn known_issue_clock_that_is_behind_at_a_restart_costs_slots() {
-    assert!(
-        count_blocks_after_an_outage(0..1, -3_600_000) >= 38,
-        "known issue: a clock that is behind at a restart costs slots"
-    );
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Disk losses across epochs and beyond the fault bound. The checker fails a run that replaces a
 //! final block.
 
-use meterchain_simulation::{DiskFault, Fault, Scenario, run_scenario};
+use meterchain_simulation::{DiskFault, Fault, Scenario};
 use rayon::prelude::*;
 
 use crate::{assert_reached, run_checked};
@@ -154,20 +154,6 @@ fn producers_that_were_installed_after_the_launch_can_take_over() {
     assert_reached(&run_checked(&scenario), "chain.epoch_changes", 1);
 }
 
-#[test]
-#[should_panic(expected = "known issue: restored volume snapshots break safety")]
-fn known_issue_all_producers_rolled_back_without_a_witness_vote_again() {
-    let mut scenario = Scenario::new(1, 4, 12_000);
-    scenario.add_fault(6_250, 1_000, 0..4, ROLLBACK);
-    let violation = run_scenario(&scenario, Default::default()).err();
-    assert!(
-        violation
-            .as_ref()
-            .is_none_or(|text| !text.contains("double vote")),
-        "known issue: restored volume snapshots break safety: {violation:?}"
-    );
-}
-
 /// Pending calls expire once such halts add up to their lifetime.
 #[test]
 #[should_panic(expected = "known issue: the halt for an emptied producer grows with the chain")]
@@ -187,25 +173,5 @@ fn known_issue_halt_for_an_emptied_producer_does_not_grow_with_the_chain() {
     assert!(
         late_count <= early_count + 4,
         "known issue: the halt for an emptied producer grows with the chain: from {early_count} to {late_count} slots"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a restarted quorum needs seconds to vote")]
-fn known_issue_restart_of_a_quorum_pauses_the_chain() {
-    // The restart must fall between the notarize votes and their certificate.
-    let count_missed_slots = |phase_ms| {
-        let mut scenario = Scenario::new(1, 4, 5_000);
-        scenario.add_fault(3_000 + phase_ms, 1, 0..4, KILL);
-        run_checked(&scenario).get_count("chain.missed_slots")
-    };
-    let missed_slot_count = (0..24_u64)
-        .into_par_iter()
-        .map(count_missed_slots)
-        .max()
-        .unwrap();
-    assert!(
-        missed_slot_count <= 2,
-        "known issue: a restarted quorum needs seconds to vote: {missed_slot_count} slots"
     );
 }

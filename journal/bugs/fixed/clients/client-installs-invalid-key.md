@@ -8,7 +8,7 @@
 **Cause.** The client checked only the length.
 
 **Fix.** `createAddKeyAction` and `createSetKeysAction` throw `invalid_key` unless each key is a point of prime order, as
-the commands require. [One in 16 mistyped keys](../../open/mistyped-player-key.md) is such a point.
+the commands require. [One in 16 mistyped keys](../commands/mistyped-player-key.md) is such a point.
 
 **Cost.** One scalar multiplication for each key.
 

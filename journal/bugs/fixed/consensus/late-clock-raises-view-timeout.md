@@ -5,7 +5,7 @@
 **Symptom.** One of four producers was down, and another restarted after 20 s with its clock 15 s behind. Blocks came up to 24 s apart,
 against 3.3 s with release 0.3.0.
 
-**Cause.** The late producer [delays its vote](../../open/late-clock-beside-stopped-producers.md), so the turns of the other leaders timed out.
+**Cause.** The late producer [delays its vote](../../limits/late-clock-beside-stopped-producers.md), so the turns of the other leaders timed out.
 The [view timeout](../node/slow-syncs-halt-chain.md) took that for a slow quorum.
 
 **Fix.** The view timeout neither applies nor grows while a producer has read a quorum of clocks and no quorum of them lies within 1.5 s.

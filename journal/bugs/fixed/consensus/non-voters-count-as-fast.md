@@ -8,6 +8,6 @@ The work on [block sizing](../../../decisions/node/block-sizing.md) found it by 
 **Fix.** It leaves out those with more than `f` late or missing votes in the last rotation, as long as a quorum remains. Faulty leaders alone cannot cause that many.
 The same runs gave 57 or 58 blocks, with gaps of at most 0.6 s.
 
-**Cost.** None known. [Producers that withhold only some votes](../../open/reports-without-votes-enlarge-blocks.md) still count.
+**Cost.** None known. [Producers that withhold only some votes](../../limits/reports-without-votes-enlarge-blocks.md) still count.
 
 **Test.** `producers_that_do_not_vote_enlarge_no_block`.

@@ -5,7 +5,7 @@
 **Symptom.** All four clocks stepped 3 s forward and back. The producers then restarted, two of them with clocks a day ahead. Block time
 jumped by a day, from which it returns in 50 days.
 
-**Cause.** A [fix for lost slots](../../open/late-clock-beside-stopped-producers.md) let a restarted producer whose clock was behind the last
+**Cause.** A [fix for lost slots](../../limits/late-clock-beside-stopped-producers.md) let a restarted producer whose clock was behind the last
 final block follow `f + 1` clocks, without a limit. After an undone step, every correct clock is behind that block.
 
 **Fix.** That rule is removed, so a clock follows only a quorum.

@@ -13,7 +13,7 @@ take a base with that count. They are separate from `revocation_count`, so pausi
 prepared deployment or quota stale. A pause is never stale.
 
 **Cost.** 32 bytes in such a transaction, a revision record for each contract, and two fields in the API.
-[Earlier versions](../../open/earlier-protocol-versions.md) keep the fault.
+[Earlier versions](../../limits/earlier-protocol-versions.md) keep the fault.
 
 **Test.** `pending_deployment_or_resumption_undoes_no_later_one`,
 `only_a_deployment_or_a_pause_makes_a_change_of_a_contract_stale`.

@@ -7,7 +7,7 @@ that it has confirmed, because a lagging follower reported receipts before it st
 reports a receipt only after the block is stored and applied, but the exemption had stayed. It is removed.
 
 A WebSocket's receipt confirms no local height, because the client has to ask for it. That a follower can restart
-below such a receipt is [an open bug](../../open/receipt-before-storage.md). The audit still requires each of them to be in the
+below such a receipt is [an open bug](../../limits/receipt-before-storage.md). The audit still requires each of them to be in the
 final chain.
 
 **Expired keys.** Commit `fd35e7e` judges a refused session key at the slot after the node's last block. That is

@@ -11,6 +11,6 @@ recovery the thief's own calls used up the player's allowance, so that the playe
 [was undone](../contracts/role-recovers-sponsor.md). An account's own change of keys keeps the offer.
 
 **Cost.** A recovered sponsor must renew its offer. Only the operator can recover it.
-[Earlier versions](../../open/earlier-protocol-versions.md) keep the fault.
+[Earlier versions](../../limits/earlier-protocol-versions.md) keep the fault.
 
 **Test.** `recovery_ends_a_sponsorship_from_version_4_on`, `recovery_reaches_only_plain_players`.

@@ -127,18 +127,3 @@ fn false_claims_delay_but_do_not_prevent_a_release() {
     assert!(!may_release_nullify(10, &poll, 0));
     assert!(may_release_nullify(10, &poll, 1));
 }
-
-#[test]
-#[should_panic(expected = "known issue: a released nullify vote conflicts with a lost vote")]
-fn known_issue_emptied_producer_can_sign_a_conflicting_vote() {
-    let model = GateModel {
-        excuses_releases: false,
-        property_names: &[NO_DOUBLE_VOTE],
-        ..ALL_RESTARTED
-    };
-    let checker = model.checker().spawn_dfs().join();
-    assert!(
-        checker.discovery(NO_DOUBLE_VOTE).is_none(),
-        "known issue: a released nullify vote conflicts with a lost vote"
-    );
-}

@@ -295,19 +295,3 @@ fn packing_continues_after_a_failure_at_any_operation() {
         compare_with_chain(&store, &chain).unwrap();
     }
 }
-
-#[test]
-#[should_panic(expected = "known issue: a stall keeps the block of every view")]
-fn known_issue_candidates_accumulate_while_nothing_becomes_final() {
-    let chain = create_chain(1);
-    let (_, store) = create_store(&chain, &create_config());
-    for salt in 0..200 {
-        let entries = vec![create_entry(get_sender(0), get_block_slot(1), salt)];
-        let candidate = create_block(chain.last(), entries);
-        store.store_candidate(&candidate.block).unwrap();
-    }
-    assert!(
-        store.list_candidate_ids().unwrap().len() < 200,
-        "known issue: a stall keeps the block of every view"
-    );
-}

@@ -1,6 +1,6 @@
 # Faulty producers that report fast replay and withhold some votes make those blocks too large for a slow quorum
 
-Status: open.
+Status: a [stated limit](../../../docs/reference/limits.md). Release 0.4.0 (4ac163fe) has the expected-failure tests that show it.
 
 The work on [block sizing](../../decisions/node/block-sizing.md) found it by reading. The released program cannot play such a producer, so only the model of the voters shows it: with six such
 voters and six that are five times slower, a full block takes the real quorum longer than the certification timeout. Safety is not affected.

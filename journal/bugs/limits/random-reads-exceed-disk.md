@@ -1,17 +1,17 @@
 # On a state that exceeds memory, calls with random keys can outrun the disk and expire
 
-Status: open.
+Status: a [stated limit](../../../docs/reference/limits.md). Release 0.4.0 (4ac163fe) has the expected-failure tests that show it.
 
 The [page log's measurements](../../decisions/storage/page-log.md) found it: p99 was 4 s for all players, and 28% expired with a cold cache. It was not repeated for this release, because the
 shared test machine had no room for such a state on each node.
 
 **Cause.** Each random key costs every node at least one disk read, and more while its index pages are not cached.
 
-**Attempt.** The [limit on admission by the rate of inclusion](accepted-calls-expire-in-overload.md) ran against a simulated disk of 3,000 IOPS, whose cache was emptied
+**Attempt.** The [limit on admission by the rate of inclusion](../open/accepted-calls-expire-in-overload.md) ran against a simulated disk of 3,000 IOPS, whose cache was emptied
 for each block. Of 60,000 calls of 90 senders with a lifetime of 4 s, it refused 35,797, and 14,434 still expired against 51,078. It executed 9,789 against 8,942.
 It was undone, because it executed fewer calls in an ordinary overload.
 
-**Why it is open.** No schedule serves more reads than the disk does, so this is [an overload](accepted-calls-expire-in-overload.md) whose capacity is the disk's.
+**Why it is open.** No schedule serves more reads than the disk does, so this is [an overload](../open/accepted-calls-expire-in-overload.md) whose capacity is the disk's.
 Reading a key's whole path at once would raise that capacity, but not remove the limit, and was not tried.
 
 **Test.** `known_issue_pool_accepts_no_more_reads_than_the_disk_can_do_before_the_expiry`, on a simulated disk.

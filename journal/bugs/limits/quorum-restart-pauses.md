@@ -1,6 +1,6 @@
 # A restart of more than `f` producers pauses the chain for seconds
 
-Status: open.
+Status: a [stated limit](../../../docs/reference/limits.md). Release 0.4.0 (4ac163fe) has the expected-failure tests that show it.
 
 **Found by:** the promise audit.
 

@@ -1,6 +1,6 @@
 # Some arithmetic wraps, and an action outlasts the overflow of its call after a draw
 
-Status: open.
+Status: a [stated limit](../../../docs/reference/limits.md). Release 0.4.0 (4ac163fe) has the expected-failure tests that show it.
 
 **Found by** a review of the promises.
 

@@ -1,6 +1,6 @@
 # Chains on protocol versions 1 to 3 keep the faults of their rules
 
-Status: open.
+Status: a [stated limit](../../../docs/reference/limits.md). Release 0.4.0 (4ac163fe) has the expected-failure tests that show it.
 
 **Found by** reviews of the promises.
 

@@ -1,6 +1,6 @@
 # The block log grows for as long as views advance without a final block
 
-Status: open.
+Status: a [stated limit](../../../docs/reference/limits.md). Release 0.4.0 (4ac163fe) has the expected-failure tests that show it.
 
 **Found by** a reviewer of storage.
 

@@ -1,6 +1,6 @@
 # Final blocks can be replaced after `f + 1` producers restore volume snapshots
 
-Status: open.
+Status: a [stated limit](../../../docs/reference/limits.md). Release 0.4.0 (4ac163fe) has the expected-failure tests that show it.
 
 **Found by:** a reviewer.
 

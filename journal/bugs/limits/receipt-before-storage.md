@@ -1,6 +1,6 @@
 # A follower can restart below a receipt that it has sent
 
-Status: open.
+Status: a [stated limit](../../../docs/reference/limits.md). Release 0.4.0 (4ac163fe) has the expected-failure tests that show it.
 
 **Found by** the promise audit, and reproduced by a tester who checked recorded requests against the promises: a
 follower with a slow disk restarted one or two blocks lower.

@@ -1,6 +1,6 @@
 # A second node with a producer's key can vote while the first one's votes are in no certificate
 
-Status: open.
+Status: a [stated limit](../../../docs/reference/limits.md). Release 0.4.0 (4ac163fe) has the expected-failure tests that show it.
 
 **Found by** the developer of the [fix for duplicate keys](../fixed/consensus/duplicate-key-joins-mesh.md).
 

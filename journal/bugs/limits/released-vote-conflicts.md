@@ -1,6 +1,6 @@
 # An emptied producer can sign a nullify vote that conflicts with its lost finalize vote
 
-Status: open.
+Status: a [stated limit](../../../docs/reference/limits.md). Release 0.4.0 (4ac163fe) has the expected-failure tests that show it.
 
 **Found by:** the model check of the [rejoin gate](../../decisions/consensus/rejoin-gate.md).
 

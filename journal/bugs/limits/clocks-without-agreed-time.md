@@ -1,6 +1,6 @@
 # More than `f` clocks that are behind from their start slow the chain, or stall its launch
 
-Status: open.
+Status: a [stated limit](../../../docs/reference/limits.md). Release 0.4.0 (4ac163fe) has the expected-failure tests that show it.
 
 **Found by** a reviewer.
 

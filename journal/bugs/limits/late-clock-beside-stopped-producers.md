@@ -1,6 +1,6 @@
 # With `f` producers down, one clock that is behind at a restart costs most slots
 
-Status: open.
+Status: a [stated limit](../../../docs/reference/limits.md). Release 0.4.0 (4ac163fe) has the expected-failure tests that show it.
 
 **Found by** a tester who checked clients' records against the promises. One of four producers was down, and another restarted
 after 15 s with its clock an hour behind. 7 of 48 slots had a block, and block time lagged by 20 s. Release 0.3.0 has the bug too.

@@ -1,6 +1,6 @@
 # A node that has not heard of a recovery serves abandoned blocks
 
-Status: open.
+Status: a [stated limit](../../../docs/reference/limits.md). Release 0.4.0 (4ac163fe) has the expected-failure tests that show it.
 
 **Found by** a review of an earlier fix.
 
