@@ -11,7 +11,8 @@ use meterchain_crypto::TransactionVerifier;
 use meterchain_platform::{CpuClock, SystemClock, WallClock, WorkerPool};
 use meterchain_state::StateReader;
 use meterchain_types::{
-    Block, BlockEntry, Hash, LocalFault, Refusal, SignedTransaction, get_slot, state_key,
+    Block, BlockEntry, Hash, Incarnation, Lineage, LocalFault, Refusal, SignedTransaction,
+    get_slot, state_key,
 };
 use meterchain_vm::{CodeUse, Engine, MAX_PREFETCH_BYTES, MAX_PREFETCH_COUNT};
 use parking_lot::Mutex;
@@ -28,6 +29,8 @@ const MAX_SPECULATION_WORKERS: usize = 4;
 #[derive(Clone)]
 pub struct Chain {
     pub(crate) id: Hash,
+    /// `None` outside a node, where a final header states its own incarnation.
+    pub(crate) lineage: Option<Lineage>,
     pub(crate) workers: WorkerPool,
     pub(crate) engine: Engine,
     pub(crate) speculation_worker_count: usize,
@@ -61,6 +64,7 @@ impl Chain {
     pub fn new(chain_id: Hash, workers: WorkerPool) -> Self {
         Self {
             id: chain_id,
+            lineage: None,
             // Two workers execute twice as fast for 1.4 times the CPU time, which smaller machines
             // need for signatures. See `journal/decisions/execution/parallel-execution.md`.
             speculation_worker_count: match workers.thread_count() {
@@ -78,6 +82,23 @@ impl Chain {
             replay_meter: None,
             scheduling_clock: Arc::new(SystemClock),
         }
+    }
+
+    /// Builds and accepts only blocks of the branch with `lineage`.
+    #[must_use]
+    pub fn with_lineage(self, lineage: Lineage) -> Self {
+        let lineage = Some(lineage);
+        Self { lineage, ..self }
+    }
+
+    /// Returns the `incarnation` in the header of the child of `parent`. Without a lineage, that
+    /// is the parent's.
+    pub fn get_next_incarnation(&self, parent: &ChainState) -> Result<Incarnation, LocalFault> {
+        let incarnation = match &self.lineage {
+            Some(lineage) => lineage.get_incarnation_at(parent.header.height.saturating_add(1)),
+            None => parent.header.incarnation,
+        };
+        Ok(parent.epoch.get_rules()?.mask_incarnation(incarnation))
     }
 
     /// Limits parallel execution to `worker_count` threads of the pool. With 0, execution is serial.
@@ -225,7 +246,7 @@ impl Chain {
         block: &Block,
         checks_signatures: bool,
     ) -> Result<ChainState, BlockError> {
-        let mut replayer = BlockReplayer::new(self, parent, block.header.context())?;
+        let mut replayer = BlockReplayer::for_header(self, parent, &block.header)?;
         replayer.replay(&self.verify_signatures(block.entries.clone(), |_| !checks_signatures)?)?;
         replayer.finish(&block.header)
     }
@@ -238,7 +259,7 @@ impl Chain {
         block: &Block,
         is_cancelled: &dyn Fn() -> bool,
     ) -> Result<Option<ChainState>, BlockError> {
-        let replayer = BlockReplayer::new(self, parent, block.header.context())?;
+        let replayer = BlockReplayer::for_header(self, parent, &block.header)?;
         let entries = self.verify_signatures(block.entries.clone(), |_| false)?;
         let replayer = replayer.replay_until(&entries, is_cancelled)?;
         (replayer.map(|replayer| replayer.finish(&block.header))).transpose()

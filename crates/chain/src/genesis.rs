@@ -6,7 +6,7 @@ use meterchain_state::{State, WriteSet};
 use meterchain_types::{
     Block, BlockHeader, BodyCommitments, ContractRecord, ContractVersion, Genesis, GenesisAccount,
     GenesisContract, Hash, InvalidEpoch, LocalFault, Name, Rules, SeedProof, Signature,
-    SignedHeader, Version, get_block_time_us, state_key,
+    SignedHeader, get_block_time_us, state_key,
 };
 use meterchain_vm::limits::{MAX_ROW_KEY_BYTES, MAX_ROW_VALUE_BYTES};
 use meterchain_vm::{ValidationError, validate_module};
@@ -73,7 +73,7 @@ impl Chain {
         let mut seed_proof = SeedProof::ZERO;
         seed_proof.0[..32].copy_from_slice(&self.id.0);
         let header = BlockHeader {
-            version: Version,
+            incarnation: Default::default(),
             protocol_version: genesis.protocol_version,
             epoch: 0,
             view: 0,

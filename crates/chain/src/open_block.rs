@@ -9,8 +9,9 @@ use meterchain_metering::{TimeRange, compute_seed_input};
 use meterchain_platform::Job;
 use meterchain_state::{State, StateReader};
 use meterchain_types::{
-    Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, LocalFault, Name, Producer,
-    Rules, SeedProof, Signature, SignedHeader, SignedTransaction, SystemAction, TransactionId,
+    Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, Incarnation, LocalFault,
+    Name, Producer, Rules, SeedProof, Signature, SignedHeader, SignedTransaction, SystemAction,
+    TransactionId,
 };
 use meterchain_vm::CodeUse;
 use parking_lot::Mutex;
@@ -33,6 +34,8 @@ pub(crate) struct SharedBlock {
     pub chain: Chain,
     pub parent: ChainState,
     pub context: BlockContext,
+    /// See [`BlockHeader::incarnation`].
+    pub incarnation: Incarnation,
     pub rules: &'static Rules,
     pub writes: BlockWrites,
     /// Only the committing thread uses it.
@@ -114,6 +117,16 @@ impl OpenBlock {
         parent: &ChainState,
         context: BlockContext,
     ) -> Result<Self, BlockError> {
+        Self::in_incarnation(chain, parent, context, chain.get_next_incarnation(parent)?)
+    }
+
+    /// Like [`Self::new`], for a block whose header has `incarnation`.
+    pub fn in_incarnation(
+        chain: &Chain,
+        parent: &ChainState,
+        context: BlockContext,
+        incarnation: Incarnation,
+    ) -> Result<Self, BlockError> {
         // A height is at most its slot, which is below 2^46.
         let height = parent.header.height.saturating_add(1);
         let rules = parent.epoch.get_rules()?;
@@ -153,6 +166,7 @@ impl OpenBlock {
                 chain: chain.clone(),
                 parent: parent.clone(),
                 context,
+                incarnation,
                 rules,
                 key_predictor: Mutex::default(),
                 writes: BlockWrites::new(
@@ -185,11 +199,18 @@ impl OpenBlock {
         let SharedBlock {
             chain,
             context,
+            incarnation,
             parent,
             rules,
             ..
         } = &*self.shared;
-        compute_seed_input(rules, &chain.id, context, &parent.header.seed())
+        compute_seed_input(
+            rules,
+            &chain.id,
+            context,
+            *incarnation,
+            &parent.header.seed(),
+        )
     }
 
     /// The part of R2 that [`SharedBlock::check_transaction`] leaves to the committing thread.
@@ -281,7 +302,6 @@ impl OpenBlock {
             .filter(|config| config.activation_height <= height.saturating_add(1))
             .map(Arc::new);
         let header = BlockHeader {
-            version: meterchain_types::Version,
             protocol_version: parent.epoch.protocol_version,
             epoch: context.epoch,
             view: context.view,
@@ -296,6 +316,7 @@ impl OpenBlock {
             fuel_bucket: self.budget.fuel,
             commitments: self.hasher.finish(),
             state_root: state.root(),
+            incarnation: self.shared.incarnation,
         };
         let signature = sign(&header);
         let epoch = next_epoch.unwrap_or_else(|| parent.epoch.clone());

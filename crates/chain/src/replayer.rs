@@ -5,8 +5,8 @@ use meterchain_metering::window::WindowOverflow;
 use meterchain_metering::{InvalidReceipt, Replayer, TimeRange, Watchdog, find_wrong_draw};
 use meterchain_state::{StateReader, WriteSet};
 use meterchain_types::{
-    Account, BlockContext, BlockEntry, ErrorCode, Input, LocalFault, Receipt, SignedHeader,
-    SignedTransaction, TransactionId,
+    Account, BlockContext, BlockEntry, ErrorCode, Incarnation, Input, LocalFault, Receipt,
+    SignedHeader, SignedTransaction, TransactionId,
 };
 
 use crate::batch::{Attempt, Batch};
@@ -114,6 +114,25 @@ impl BlockReplayer {
     ) -> Result<Self, BlockError> {
         Ok(Self {
             block: OpenBlock::new(chain, parent, context)?,
+            chunks: Vec::new(),
+            previous_time_us: 0,
+        })
+    }
+
+    /// Starts the block with `header`, a child of `parent`. If `chain` has no lineage, the header may
+    /// start an incarnation with a higher number.
+    pub fn for_header(
+        chain: &Chain,
+        parent: &ChainState,
+        header: &SignedHeader,
+    ) -> Result<Self, BlockError> {
+        let mut incarnation = chain.get_next_incarnation(parent)?;
+        if chain.lineage.is_none() && header.incarnation.number > incarnation.number {
+            incarnation = (parent.epoch.get_rules()?).mask_incarnation(header.incarnation);
+        }
+        check_incarnation(header, incarnation)?;
+        Ok(Self {
+            block: OpenBlock::in_incarnation(chain, parent, header.context(), incarnation)?,
             chunks: Vec::new(),
             previous_time_us: 0,
         })
@@ -227,6 +246,7 @@ impl BlockReplayer {
     /// Checks `header` against the replayed entries and returns the chain state after the block.
     pub fn finish(self, header: &SignedHeader) -> Result<ChainState, BlockError> {
         self.check_producer(header)?;
+        check_incarnation(header, self.block.shared.incarnation)?;
         self.check_randomness(header)?;
         let workers = self.block.shared.chain.workers.clone();
         let head = self
@@ -311,6 +331,18 @@ impl BlockReplayer {
         }
         Ok(())
     }
+}
+
+/// R1: "Its incarnation is that of its branch."
+fn check_incarnation(header: &SignedHeader, expected: Incarnation) -> Result<(), InvalidBlock> {
+    if header.incarnation != expected {
+        return Err(InvalidBlock::WrongPosition {
+            field: "incarnation",
+            recorded: header.incarnation.to_string(),
+            expected: expected.to_string(),
+        });
+    }
+    Ok(())
 }
 
 /// R9, in both directions; [`check_allowance`] quotes the rule.

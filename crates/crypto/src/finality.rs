@@ -18,6 +18,8 @@ pub enum HeaderError {
     },
     #[error("the certificate of block {0} is invalid: {1}")]
     InvalidCertificate(u64, CertificateError),
+    #[error("block {0} is listed as an earlier epoch boundary but is none")]
+    WrongBoundary(u64),
 }
 
 /// Verifies the signature of `header`, which its id does not cover, and `certificate` if there is

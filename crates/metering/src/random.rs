@@ -1,6 +1,6 @@
 //! The derivation of seeds and random bytes.
 
-use meterchain_types::{BlockContext, Hash, Input, Rules, TransactionId};
+use meterchain_types::{BlockContext, Hash, Incarnation, Input, Rules, TransactionId};
 
 /// A block whose view is more than this above its parent's follows a resumption or a long outage.
 const MAX_ORDINARY_VIEW_GAP: u64 = 32;
@@ -8,14 +8,19 @@ const MAX_ORDINARY_VIEW_GAP: u64 = 32;
 /// Returns the VRF input for the seed of the block at `context`.
 ///
 /// It excludes the block's contents and, in a running chain, the slot, which the producer could vary
-/// to choose a seed. After a resumption the slot is what no abandoned block can share.
+/// to choose a seed. No abandoned block shares `incarnation`, the value in the block's header. Under
+/// rules without incarnations, the slot after a resumption has that purpose.
 pub fn compute_seed_input(
     rules: &Rules,
     chain_id: &Hash,
     context: &BlockContext,
+    incarnation: Incarnation,
     parent_seed: &Hash,
 ) -> Hash {
     let position = (chain_id, context.epoch, context.view, parent_seed);
+    if incarnation != Incarnation::default() {
+        return Hash::of_value("meterchain/vrf-input/v2", &(position, incarnation));
+    }
     let view_gap = context.view.saturating_sub(context.parent_view);
     if rules.has_slot_in_resumed_seed && view_gap > MAX_ORDINARY_VIEW_GAP {
         return Hash::of_value("meterchain/resumed-vrf-input/v1", &(position, context.slot));

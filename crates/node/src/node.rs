@@ -70,6 +70,7 @@ impl Node {
         repair_packs: &dyn Fn() -> anyhow::Result<bool>,
     ) -> anyhow::Result<Self> {
         let chain = Chain::new(chain_id, resources.workers.clone())
+            .with_lineage(resources.history.get_lineage())
             .with_scheduling_clock(resources.clocks.cpu.clone())
             .with_start_slot(get_slot(resources.clocks.wall.now_us()))
             .with_catch_up_clock(resources.clocks.wall.clone());
@@ -101,10 +102,7 @@ impl Node {
         Ok(Self {
             snapshots,
             snapshot_requests,
-            trust_anchor: TrustAnchor {
-                chain_id,
-                epoch: genesis.create_epoch_config(),
-            },
+            trust_anchor: TrustAnchor::new(chain_id, genesis),
             chain,
             mempool,
             admission,

@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::{read_extended, write_extended};
 use crate::{
-    BodyCommitments, EpochConfig, Hash, LocalFault, Name, Receipt, Rules, SeedProof, Signature,
-    SignedTransaction, Version,
+    BodyCommitments, EpochConfig, Hash, Incarnation, LocalFault, Name, Receipt, Rules, SeedProof,
+    Signature, SignedTransaction,
 };
 
 /// The position of a block, fixed before its first transaction runs.
@@ -25,10 +26,8 @@ pub struct BlockContext {
 }
 
 /// Everything that a block id commits to.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BlockHeader {
-    /// The format version.
-    pub version: Version<1>,
     /// The version of the rules under which the block is valid.
     pub protocol_version: u32,
     /// See [`BlockContext::epoch`].
@@ -57,6 +56,55 @@ pub struct BlockHeader {
     pub commitments: BodyCommitments,
     /// The state root after this block.
     pub state_root: Hash,
+    /// The incarnation that made the block, if the rules have incarnations, or else the default.
+    /// Another value needs format 2.
+    pub incarnation: Incarnation,
+}
+
+impl BorshSerialize for BlockHeader {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let round = (
+            self.protocol_version,
+            self.epoch,
+            self.view,
+            self.parent_view,
+        );
+        let position = (self.height, self.slot, &self.parent_id, &self.producer);
+        let seeds = (&self.next_epoch, &self.seed_proof, &self.seeds_hash);
+        let result = (self.fuel_bucket, &self.commitments, &self.state_root);
+        write_extended(&(round, position, seeds, result), &self.incarnation, writer)
+    }
+}
+
+impl BorshDeserialize for BlockHeader {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (
+            (
+                (protocol_version, epoch, view, parent_view),
+                (height, slot, parent_id, producer),
+                (next_epoch, seed_proof, seeds_hash),
+                (fuel_bucket, commitments, state_root),
+            ),
+            incarnation,
+        ) = read_extended(u8::deserialize_reader(reader)?, reader)?;
+        Ok(Self {
+            protocol_version,
+            epoch,
+            view,
+            parent_view,
+            height,
+            slot,
+            parent_id,
+            producer,
+            next_epoch,
+            seed_proof,
+            seeds_hash,
+            fuel_bucket,
+            commitments,
+            state_root,
+            incarnation,
+        })
+    }
 }
 
 impl BlockHeader {

@@ -22,6 +22,7 @@ mod epoch;
 mod fault;
 mod genesis;
 mod hash;
+mod incarnation;
 mod keys;
 mod name;
 mod receipt;
@@ -51,6 +52,7 @@ pub use epoch::{
 pub use fault::LocalFault;
 pub use genesis::{Genesis, GenesisAccount, GenesisContract, GenesisRow};
 pub use hash::Hash;
+pub use incarnation::{Incarnation, Lineage, Recovery};
 pub use keys::{PublicKey, SeedKey, SeedProof, Signature};
 pub use name::{InvalidName, Name};
 pub use receipt::{ErrorCode, Event, FailedCall, Input, Outcome, Receipt};

@@ -98,6 +98,7 @@ fn transactions_blocks_and_certificates_are_stable() {
             Rules::V1,
             &chain.chain.id(),
             &header.context(),
+            header.incarnation,
             &chain.head.header.seed(),
         ),
     );
@@ -559,7 +560,13 @@ fn formats_of_version_3_are_stable() {
             parent_view: 10,
             slot,
         };
-        compute_seed_input(rules, &Hash([1; 32]), &context, &Hash([2; 32]))
+        compute_seed_input(
+            rules,
+            &Hash([1; 32]),
+            &context,
+            Default::default(),
+            &Hash([2; 32]),
+        )
     };
     assert_golden("v3_resumed_seed_input", compute_input(Rules::V3, 43, 11));
     assert_ne!(

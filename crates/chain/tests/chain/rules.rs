@@ -445,6 +445,7 @@ fn r8_seed_proof_is_the_leaders_for_this_view_and_parent() {
                     view,
                     ..header.context()
                 },
+                header.incarnation,
                 &seed,
             ));
             header.seeds_hash =

@@ -89,7 +89,7 @@ impl TestChain {
         }];
         let leader_index = (self.epoch.epoch + height) as usize % SIGNER_COUNT;
         let header = BlockHeader {
-            version: Version,
+            incarnation: Default::default(),
             protocol_version: PROTOCOL_VERSION,
             epoch: self.epoch.epoch,
             view: height,

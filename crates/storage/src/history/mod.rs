@@ -16,6 +16,7 @@ mod block_index;
 mod catalog;
 mod error;
 mod index_file;
+mod lineage_file;
 mod log;
 mod lost_blocks;
 mod pack;
@@ -45,6 +46,7 @@ pub use self::archive_import::ArchivedBranch;
 use self::archive_link::ArchiveLink;
 use self::catalog::Catalog;
 use self::error::HistoryError;
+use self::lineage_file::StoredLineages;
 use self::log::SegmentLog;
 use self::packing::PackCache;
 pub use self::read::StoredTransaction;
@@ -109,6 +111,7 @@ struct Shared {
     /// The local packs from this height on have been checked for an index of tags.
     tagged_height: AtomicU64,
     archive: Option<ArchiveLink>,
+    lineages: Mutex<StoredLineages>,
 }
 
 struct Writer {
@@ -148,6 +151,7 @@ impl HistoryStore {
         let (catalog, log) = Catalog::recover(&file_system, config.pack_block_count)?;
         Ok(Self(
             Arc::new(Shared {
+                lineages: StoredLineages::load(&*file_system)?.into(),
                 file_system,
                 config,
                 maintenance: Mutex::default(),

@@ -14,8 +14,9 @@ pub use self::{
     export::SnapshotExport,
     import::{SnapshotImport, StagedSnapshot, import_state, resume_installation},
     manifest::{HistoryManifest, Manifest},
-    verifier::{SnapshotVerifier, TrustAnchor},
+    verifier::SnapshotVerifier,
 };
+pub use crate::TrustAnchor;
 
 /// Why the bytes of a snapshot are refused.
 #[derive(Debug, thiserror::Error)]
@@ -33,8 +34,6 @@ pub enum InvalidSnapshot {
     StateOnly(u64),
     #[error(transparent)]
     NotFinal(#[from] HeaderError),
-    #[error("block {0} is listed as an earlier epoch boundary but is none")]
-    WrongBoundary(u64),
     #[error("the transactions of block {0} do not match its header")]
     WrongTransactions(u64),
     #[error("the headers are not the ancestors of block {0} over one transaction lifetime")]

@@ -1,32 +1,12 @@
 //! Verifies an untrusted snapshot against the genesis file alone.
 
 use bytes::Bytes;
-use meterchain_crypto::verify_header;
 use meterchain_types::{
-    BlockHeader, BodyCommitments, EpochConfig, Genesis, Hash, SEED_HISTORY_LENGTH, SignedHeader,
-    TransactionId, decode,
+    BlockHeader, BodyCommitments, Hash, SEED_HISTORY_LENGTH, SignedHeader, TransactionId, decode,
 };
 
 use super::{HistoryManifest, InvalidSnapshot, Manifest, manifest::precedes_lifetime};
-
-/// What a node trusts before it has any block.
-#[derive(Clone, Debug)]
-pub struct TrustAnchor {
-    /// The chain id.
-    pub chain_id: Hash,
-    /// The producers of epoch 0.
-    pub epoch: EpochConfig,
-}
-
-impl TrustAnchor {
-    /// Returns the anchor of the chain that `genesis` starts.
-    pub fn from_genesis(genesis: &Genesis) -> Self {
-        Self {
-            chain_id: genesis.compute_chain_id(),
-            epoch: genesis.create_epoch_config(),
-        }
-    }
-}
+use crate::TrustAnchor;
 
 /// A verified manifest, and the recent history from the parts verified so far.
 pub struct SnapshotVerifier {
@@ -55,21 +35,7 @@ impl SnapshotVerifier {
         else {
             return Err(InvalidSnapshot::StateOnly(height));
         };
-        let mut epoch = &anchor.epoch;
-        for (boundary, certificate) in &history.boundaries {
-            verify_header(&anchor.chain_id, epoch, boundary, Some(certificate))?;
-            let next_epoch = boundary
-                .next_epoch
-                .as_ref()
-                .filter(|_| boundary.height < height);
-            epoch = next_epoch.ok_or(InvalidSnapshot::WrongBoundary(boundary.height))?;
-        }
-        verify_header(
-            &anchor.chain_id,
-            epoch,
-            manifest.header(),
-            Some(certificate),
-        )?;
+        anchor.verify_finality(&history.boundaries, manifest.header(), certificate)?;
         if !manifest.block.block.has_matching_body() {
             return Err(InvalidSnapshot::WrongTransactions(height));
         }

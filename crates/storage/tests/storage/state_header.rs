@@ -1,12 +1,10 @@
 //! Headers for states that belong to no chain.
 
-use meterchain_types::{
-    BlockHeader, BodyCommitments, Hash, SeedProof, Signature, SignedHeader, Version,
-};
+use meterchain_types::{BlockHeader, BodyCommitments, Hash, SeedProof, Signature, SignedHeader};
 
 pub fn create_header(height: u64, state_root: Hash) -> SignedHeader {
     let header = BlockHeader {
-        version: Version,
+        incarnation: Default::default(),
         protocol_version: 1,
         epoch: 0,
         view: height,

@@ -9,7 +9,7 @@ pub use self::commitment::Commitment;
 pub use self::engine::{
     EngineRules, FuelCost, FuelSchedule, InstructionPrices, ProtectedFuel, TimeRules,
 };
-use crate::LocalFault;
+use crate::{Incarnation, LocalFault};
 
 /// The newest protocol version that this build implements. New chains start on it.
 pub const PROTOCOL_VERSION: u32 = Rules::LATEST.version;
@@ -47,6 +47,8 @@ pub struct Rules {
     pub has_account_recovery: bool,
     /// Whether the seed of a block after many skipped views depends on its slot.
     pub has_slot_in_resumed_seed: bool,
+    /// Whether headers, votes and seeds depend on the [`Incarnation`].
+    pub has_incarnations: bool,
     /// Whether a change of an account can have a [`base`](crate::SystemRequest::base).
     pub has_account_bases: bool,
     /// Whether a recovery ends the account's sponsorship.
@@ -79,6 +81,7 @@ impl Rules {
         has_sponsored_unpaid: false,
         has_account_recovery: false,
         has_slot_in_resumed_seed: false,
+        has_incarnations: false,
         has_account_bases: false,
         ends_sponsorship_on_recovery: false,
         rejects_every_overflow: false,
@@ -103,6 +106,7 @@ impl Rules {
         has_sponsored_unpaid: false,
         has_account_recovery: false,
         has_slot_in_resumed_seed: false,
+        has_incarnations: false,
         has_account_bases: false,
         ends_sponsorship_on_recovery: false,
         rejects_every_overflow: false,
@@ -144,6 +148,7 @@ impl Rules {
     /// Protocol version 5.
     pub const V5: &'static Self = &Self {
         version: 5,
+        has_incarnations: true,
         has_ordered_times: true,
         has_idempotency_keys: true,
         resources: Some(ResourceRules::V3),
@@ -155,6 +160,14 @@ impl Rules {
 
     /// Every version that this build implements, oldest first.
     pub const ALL: [&'static Self; 5] = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5];
+
+    /// Returns what the headers, votes and seeds of `incarnation` carry under these rules.
+    pub fn mask_incarnation(&self, incarnation: Incarnation) -> Incarnation {
+        match self.has_incarnations {
+            true => incarnation,
+            false => Incarnation::default(),
+        }
+    }
 
     /// Returns the rules of `version`, or `None` if this build does not implement it.
     pub fn find(version: u32) -> Option<&'static Self> {

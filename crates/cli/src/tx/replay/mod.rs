@@ -88,7 +88,7 @@ impl ReplayOptions {
 
 /// Replays the entries of `block` before `index`, and then traces the one at `index`.
 fn trace_entry(chain: &Chain, parent: &ChainState, block: &Block, index: usize) -> Result<Trace> {
-    let mut replayer = BlockReplayer::new(chain, parent, block.header.context())?;
+    let mut replayer = BlockReplayer::for_header(chain, parent, &block.header)?;
     // `replay_chain` checks the whole block afterwards, signatures included.
     replayer
         .replay(&chain.verify_signatures(Arc::new(block.entries[..index].to_vec()), |_| true)?)?;

@@ -55,7 +55,7 @@ pub fn create_block(parent: Option<&FinalBlock>, entries: Vec<BlockEntry>) -> Fi
     let mut seed_proof = SeedProof::ZERO;
     seed_proof.0[..8].copy_from_slice(&height.to_le_bytes());
     let header = BlockHeader {
-        version: Version,
+        incarnation: Default::default(),
         protocol_version: PROTOCOL_VERSION,
         epoch: height / 7,
         view: height,
