@@ -9,9 +9,6 @@ use serde_json::json;
 
 use crate::error::{ApiError, ApiResult};
 
-/// Release 0.3.0 refuses event ids and cursors that name a block, and cannot follow this version.
-const BLOCK_REFERENCE_PROTOCOL_VERSION: u32 = 4;
-
 /// What the API answers from.
 #[derive(Clone)]
 pub struct FinalHead {
@@ -57,11 +54,6 @@ impl FinalHead {
     /// Returns whether only the admin address gives stale answers.
     pub fn may_be_abandoned(&self) -> bool {
         self.has_conflict || self.is_branch_unknown
-    }
-
-    /// Returns whether every node of the chain accepts an event id or a cursor that names a block.
-    pub fn allows_block_references(&self) -> bool {
-        self.chain_state.epoch.protocol_version >= BLOCK_REFERENCE_PROTOCOL_VERSION
     }
 
     pub fn get_time_until_stale(&self) -> Duration {

@@ -332,7 +332,7 @@ impl Client {
     async fn select_history_page(&self, path: &str) -> Result<Value, ClientError> {
         let truncated_pages = Mutex::new(Vec::new());
         let get_complete_page = async |node: &NodeClient| {
-            let page: Value = node.get_history_json(path).await?;
+            let page: Value = node.get_json(path).await?;
             if get_first_height(&page) == 0 {
                 return Ok(page);
             }

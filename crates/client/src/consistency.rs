@@ -14,7 +14,7 @@ const CHAIN_ID_HEADER: &str = "meterchain-chain-id";
 const HEIGHT_HEADER: &str = "meterchain-height";
 const MIN_HEIGHT_HEADER: &str = "meterchain-min-height";
 const STALE_HEADER: &str = "meterchain-stale";
-pub(crate) const SLOT_HEADER: &str = "meterchain-slot";
+const SLOT_HEADER: &str = "meterchain-slot";
 const AGE_HEADER: &str = "meterchain-age-ms";
 /// A final block's age does not include the time that it took to become final.
 const CLOCK_TOLERANCE_SLOTS: i64 = 4;

@@ -4,7 +4,6 @@ mod calls;
 mod client;
 mod consistency;
 mod error;
-mod history;
 mod models;
 mod node_client;
 mod node_url;

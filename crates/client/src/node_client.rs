@@ -17,10 +17,9 @@ use reqwest::header::CONTENT_TYPE;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use sse_stream::SseByteStream;
-use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
-use crate::consistency::{ChainView, Consistency, SLOT_HEADER};
+use crate::consistency::{ChainView, Consistency};
 use crate::node_url::{NodeUrl, RequestUrl};
 use crate::{
     ATTEMPTS_PER_URL, ApiError, ClientError, HeaderPage, HeaderSummary, NodeStatus, Socket,
@@ -52,8 +51,6 @@ pub struct NodeClient {
     timeout: Duration,
     view: Arc<ChainView>,
     consistency: Consistency,
-    /// Set once the node's release is known to return complete histories.
-    pub(crate) history_check: Arc<OnceCell<()>>,
 }
 
 impl NodeClient {
@@ -79,7 +76,6 @@ impl NodeClient {
             timeout: DEFAULT_TIMEOUT,
             view,
             consistency: Consistency::Unconstrained,
-            history_check: Arc::default(),
         })
     }
 
@@ -154,18 +150,6 @@ impl NodeClient {
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
         let request = self.http.get(self.request_url.join_path(path));
         self.parse_json(&self.send_request(request).await?)
-    }
-
-    /// Like [`Self::get_json`], and also returns whether the response has `Meterchain-Slot`.
-    pub(crate) async fn get_json_with_slot_flag<T: DeserializeOwned>(
-        &self,
-        path: &str,
-    ) -> Result<(T, bool), ClientError> {
-        let request = self.http.get(self.request_url.join_path(path));
-        let response = self.open_response(request.timeout(self.timeout)).await?;
-        let has_slot = response.headers().contains_key(SLOT_HEADER);
-        let body = (response.bytes().await).map_err(|error| self.create_transport_error(error))?;
-        Ok((self.parse_json(&body)?, has_slot))
     }
 
     /// Sends the JSON text `body` and returns the parsed response.
@@ -367,6 +351,19 @@ impl NodeClient {
         ClientError::Transport {
             url: self.url.clone(),
             source: source.without_url(),
+        }
+    }
+
+    /// Returns the error for a page that lacks blocks, after which a client tries other nodes.
+    pub fn create_history_error(&self, message: &str) -> ClientError {
+        ClientError::Api {
+            status: 410,
+            error: ApiError {
+                code: "history_unavailable".into(),
+                message: format!("{}: {message}", self.url),
+                retryable: false,
+                details: Default::default(),
+            },
         }
     }
 

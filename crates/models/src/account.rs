@@ -31,32 +31,23 @@ pub struct AccountInfo {
     #[schema(value_type = schema::Decimal)]
     pub storage_quota_bytes: u64,
     /// Whether the account's transactions are refused.
-    #[serde(default)]
     pub is_banned: bool,
     /// The resource charges that earlier bills could not cover, which the next bills collect.
-    #[serde(default)]
     pub unpaid_us: u64,
     /// The number of actions since protocol version 4 that could take a full key or a right from the account.
-    #[serde(default)]
     pub revocation_count: u64,
     /// How many of them were recoveries by another account.
-    #[serde(default)]
     pub recovery_count: u64,
     /// The number of keys that were removed from it since protocol version 4.
-    #[serde(default)]
     pub revoked_key_count: u64,
     /// The number of its deployments since protocol version 4.
-    #[serde(default)]
     pub deployment_count: u64,
     /// The number of actions since protocol version 4 that paused or resumed its contract.
-    #[serde(default)]
     pub pause_count: u64,
     /// The parts of `revocation_count` that concern its allowance, quota, right to deploy, role, ban and sponsorship.
-    #[serde(default)]
     pub restriction_counts: [u64; 6],
     /// The latest 32 keys that were removed since protocol version 4, newest first.
-    #[serde(default)]
-    #[schema(value_type = Vec<schema::Hash>, required = false)]
+    #[schema(value_type = Vec<schema::Hash>)]
     pub revoked_keys: Vec<PublicKey>,
     /// The rights that the operator has delegated to the account.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -176,14 +167,10 @@ pub struct ActionTotal {
     /// The number that were rejected, and not charged.
     pub rejected_count: u64,
     /// The number of their calls after a draw that failed at the first attempt.
-    #[serde(default)]
-    #[schema(required)]
     pub failed_call_count: u64,
     /// The sum of the charges that the account paid, as their sender or as their sponsor.
     pub charged_us: u64,
     /// The sum of the charges that a sponsor paid for the account.
-    #[serde(default)]
-    #[schema(required)]
     pub sponsored_us: u64,
 }
 

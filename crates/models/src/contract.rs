@@ -23,7 +23,6 @@ pub struct ContractInfo {
     /// The deployments, oldest first.
     pub versions: Vec<Deployment>,
     /// Whether its calls are refused. Its tables stay readable.
-    #[serde(default)]
     pub is_paused: bool,
     /// What counts against the quota.
     #[serde(with = "decimal")]

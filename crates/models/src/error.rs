@@ -16,8 +16,6 @@ pub struct ErrorBody {
     pub retryable: bool,
     /// Values that depend on `code`.
     #[schema(value_type = std::collections::BTreeMap<String,Value>)]
-    #[serde(default)]
-    #[schema(required)]
     pub details: Value,
 }
 

@@ -2,7 +2,7 @@
 //!
 //! The node serializes these types and the Rust client deserializes them. `openapi.json` is generated
 //! from them, and the TypeScript client's models from that file; `scripts/generate-api` updates both.
-//! A field with `#[serde(default)]` is missing from the responses of earlier releases.
+//! A field with `#[serde(default)]` is missing from the responses of release 0.4.0.
 
 mod account;
 mod block;

@@ -39,20 +39,16 @@ pub struct NodeStatus {
     #[schema(value_type = schema::Decimal)]
     pub pending_bill_us: u128,
     /// The signing key of a node that is configured as a producer.
-    #[serde(default)]
     #[schema(value_type = Option<schema::Hash>, required)]
     pub producer_key: Option<PublicKey>,
     /// The newest protocol version that the node implements.
     pub max_protocol_version: u32,
     /// The producers whose next turns this node will skip. Only a voting producer knows them.
-    #[serde(default)]
     #[schema(required)]
     pub skipped_producers: Option<Vec<SkippedProducer>>,
     /// The consensus ports that a node with a producer key reaches.
-    #[serde(default)]
     pub reachable_peers: Option<ReachablePeers>,
     /// Whether the node applies no more blocks, because a certificate contradicts its replay or its chain.
-    #[serde(default)]
     pub has_diverged: bool,
     /// The node's release.
     pub version: String,
@@ -62,7 +58,7 @@ pub struct NodeStatus {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ReachablePeers {
     /// The producer key that answers at each address that accepts connections, by the peer's name. It is
-    /// null for another program, and for a release up to 0.3.0. A peer without a shared network key is absent.
+    /// null for another program. A peer without a shared network key is absent.
     #[schema(value_type = BTreeMap<String, Option<String>>)]
     pub keys: BTreeMap<String, Option<PublicKey>>,
 }

@@ -99,10 +99,8 @@ pub struct Receipt {
     /// The deterministic work count.
     pub fuel: u64,
     /// The charge for bytes, cold keys and compilation, which is the lowest bill. 0 in protocol version 1.
-    #[serde(default)]
     pub resource_us: u32,
     /// The keys that count as disk reads. 0 in protocol version 1.
-    #[serde(default)]
     pub cold_key_count: u32,
     /// The arguments. Null if `args_hex` is present.
     #[schema(value_type = Value, required)]
@@ -202,9 +200,7 @@ pub struct Event {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = schema::Hex, required = false)]
     pub data_hex: Option<String>,
-    /// The values of its topic fields, as the filter `topic` takes them. Release 0.3.0 omits an empty
-    /// list, and release 0.2.0 every list.
-    #[serde(default)]
+    /// The values of its topic fields, as the filter `topic` takes them.
     pub topics: Vec<String>,
 }
 

@@ -141,9 +141,8 @@ pub struct SocketStatus {
     /// only while its receipts and feeds are current.
     pub stale: bool,
     /// Whether a follower's parent, or a producer's peers, answer. A late block then means a
-    /// missed slot rather than a partition. Release 0.3.0 omits it.
-    #[schema(nullable = false)]
-    pub is_connected: Option<bool>,
+    /// missed slot rather than a partition.
+    pub is_connected: bool,
     /// The position of each open subscription.
     pub subscriptions: Vec<SubscriptionPosition>,
 }

@@ -7,8 +7,7 @@ Status: a [stated limit](../../../docs/reference/limits.md). Release 0.4.0 (4ac1
 **Symptom.** Under versions 1 and 2 a player can cancel some losses, a failed payout is lost, and a sponsor can pay
 other debts. Up to version 3 a pending change can undo a revocation, a pause or a deployment, some overflows are charged, and owed calls can
 fill a game's quota. A thief's sponsorship also [outlasts a recovery](../fixed/recovery/sponsorship-outlasts-recovery.md).
-Event ids and history cursors are bare heights until version 4, [because 0.3.0 refuses
-others](../fixed/api/long-cursor-fails-in-upgrade.md), so they detect no recovery. Until then, a new network key also
+Until version 4, a new network key
 [does not exclude a producer of release 0.3.0](../fixed/consensus/mesh-ignores-network-key.md).
 
 **Cause.** These are validity rules of released versions.
@@ -17,7 +16,6 @@ others](../fixed/api/long-cursor-fails-in-upgrade.md), so they detect no recover
 not replay. Leaders do what the rules leave to them, such as [renewing a
 reservation](../fixed/contracts/callee-uses-reservation.md). The remedy is to schedule version 4.
 
-**Test.** `known_issue_event_id_of_version_3_detects_no_recovery`,
-`known_issue_resources_cancel_a_loss_after_a_callee_under_version_2`,
+**Test.** `known_issue_resources_cancel_a_loss_after_a_callee_under_version_2`,
 `known_issue_tightest_limit_cancels_a_loss_under_version_2` and
 `known_issue_pending_change_undoes_a_revocation_under_version_3` are expected to fail.

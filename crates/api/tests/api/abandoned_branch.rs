@@ -181,25 +181,6 @@ fn history_cursor_keeps_the_height_and_the_branch_of_the_first_page() {
 }
 
 #[test]
-fn event_ids_and_cursors_suit_release_0_3_while_it_can_follow_the_chain() {
-    let chain = TestChain::with_rules(Rules::V3);
-    run_with_chain(
-        create_config(),
-        Default::default(),
-        chain,
-        async |mut server| {
-            let batch = ["player0"; 2].map(|sender| server.chain.sign_roll(sender));
-            server.finalize_block(&batch);
-            let page = server
-                .get_json("/v1/accounts/player0/history?limit=1")
-                .await;
-            assert_eq!(page["next_cursor"].as_str().unwrap().split('-').count(), 2);
-            check_event_ids(&server, 1, "1").await;
-        },
-    );
-}
-
-#[test]
 fn completed_range_is_checked_against_the_live_branch() {
     run_test(async |mut server| {
         let abandoned = abandon_blocks(&mut server, 1).remove(0);
@@ -220,26 +201,23 @@ fn completed_range_is_checked_against_the_live_branch() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a bare height hides a recovery")]
-fn known_issue_event_id_of_version_3_detects_no_recovery() {
+fn event_ids_and_cursors_name_a_block_on_an_earlier_protocol_version() {
     let chain = TestChain::with_rules(Rules::V3);
     run_with_chain(
         create_config(),
         Default::default(),
         chain,
         async |mut server| {
-            let abandoned = abandon_blocks(&mut server, 1).remove(0);
-            server.finalize_block(&[]);
-            let event_id = abandoned.block.header.height.to_string();
-            check_event_ids(&server, 1, &event_id).await;
-            server.finalize_block(&[]);
-            let request =
-                (server.build_get("/v1/stream?to_height=2")).header("Last-Event-ID", event_id);
-            let text = request.send().await.unwrap().text().await.unwrap();
-            assert!(
-                text.contains("branch_abandoned"),
-                "known issue: a bare height hides a recovery"
-            );
+            let batch = ["player0"; 2].map(|sender| server.chain.sign_roll(sender));
+            let reference = format_reference(&server.finalize_block(&batch));
+            check_event_ids(&server, 1, &reference).await;
+            let path = "/v1/accounts/player0/history?limit=1";
+            let page = server.get_json(path).await;
+            let cursor = page["next_cursor"].as_str().unwrap();
+            let position = cursor.strip_suffix(&format!("-{reference}")).unwrap();
+            // Release 0.4.0 issues such a cursor below protocol version 4.
+            let page = server.get_json(&format!("{path}&cursor={position}")).await;
+            assert_eq!(page["transactions"].as_array().unwrap().len(), 1);
         },
     );
 }

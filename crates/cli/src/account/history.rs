@@ -140,7 +140,7 @@ async fn print_totals(
     let (mut totals, mut cursor, mut height) = (BTreeMap::<_, ActionTotal>::new(), None, None);
     let mut result = loop {
         let path = format!("/v1/accounts/{name}/totals?{}", create_query(cursor));
-        let mut page: AccountTotals = (network.client.request_with_retries(|node| node.get_history_json(&path)).await)
+        let mut page: AccountTotals = (network.client.request_with_retries(|node| node.get_json(&path)).await)
             .context("the totals are incomplete; add a node with earlier blocks to --url, or pass a later --from")?;
         page.height = *height.get_or_insert(page.height);
         for total in page.totals.drain(..) {

@@ -248,7 +248,7 @@ impl BlockSelection {
                 encode_query(filters.iter().chain(&paging))
             );
             let get_complete_page = async |node: &NodeClient| {
-                let page: Value = node.get_history_json(&path).await?;
+                let page: Value = node.get_json(&path).await?;
                 let is_complete = page["first_height"].as_u64() <= Some(heights.start)
                     && page["height"].as_u64() >= Some(heights.end - 1);
                 (is_complete.then_some(page))

@@ -1,4 +1,4 @@
-//! What the commands report when a request fails, a node is stale or old, or the input is wrong.
+//! What the commands report when a request fails, a node is stale, or the input is wrong.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
@@ -70,66 +70,6 @@ fn each_json_answer_of_stale_nodes_is_marked() {
     }
     (devnet.run_command("tx list-owed --devnet net --json"))
         .expect_failure("all of them are stale");
-}
-
-#[test]
-fn totals_do_not_come_from_a_node_that_omits_sponsored_transactions() {
-    let devnet = TestDevnet::start("--producers 1 --accounts 1");
-    for command in [
-        "account history player0",
-        "account history player0 --totals",
-    ] {
-        run_intercepted(&devnet, command, |path| match path {
-            "/v1/status" => {
-                let mut status = devnet.get_json("p0", path);
-                status["max_protocol_version"] = 2.into();
-                Reply::Json(status)
-            }
-            _ => Reply::Forward(devnet.get_url("p0")),
-        })
-        .expect_failure("a complete history needs release 0.3.0");
-    }
-}
-
-#[test]
-fn totals_do_not_come_from_a_proxy_with_a_node_that_omits_sponsored_transactions() {
-    let devnet = TestDevnet::start("--producers 1 --accounts 1 --protocol-version 2");
-    let mut status_count = 0;
-    run_intercepted(&devnet, "account history player0 --totals", |path| {
-        status_count += u32::from(path == "/v1/status");
-        if path != "/v1/status" || status_count % 8 != 0 {
-            return Reply::Forward(devnet.get_url("p0"));
-        }
-        let mut status = devnet.get_json("p0", path);
-        status["max_protocol_version"] = 2.into();
-        Reply::Json(status)
-    })
-    .expect_failure("a complete history needs release 0.3.0");
-    devnet.run_json("account history player0 --totals --devnet net");
-}
-
-#[test]
-fn page_without_a_slot_is_refused_in_protocol_version_2() {
-    for version in [2, 3] {
-        let options = format!("--producers 1 --accounts 1 --protocol-version {version}");
-        let devnet = TestDevnet::start(&options);
-        for command in [
-            "account history player0",
-            "account history player0 --totals",
-        ] {
-            // A proxy passes only the page's request to a node that sends no slot.
-            let completion = run_intercepted(&devnet, command, |path| {
-                match path.starts_with("/v1/accounts/player0/") {
-                    true => Reply::Json(devnet.get_json("p0", path)),
-                    false => Reply::Forward(devnet.get_url("p0")),
-                }
-            });
-            match version {
-                2 => completion.expect_failure("may run release 0.2.0"),
-                _ => completion.expect_success(),
-            };
-        }
-    }
 }
 
 #[test]

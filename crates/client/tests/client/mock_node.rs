@@ -98,7 +98,7 @@ async fn answer_request(State(script): State<Arc<Mutex<Script>>>, request: Reque
             "state_root": Hash::ZERO,
             "pending_count": 0,
             "pending_bill_us": "0",
-            "version": "0.3.0",
+            "version": "0.4.0",
             "age_ms": 0,
             "chain_id": chain_id,
             "stale": script.is_stale,

@@ -13,3 +13,5 @@ to a request that has one. A fallback in the clients would not have helped the r
 its own `height`. `after` works on every version.
 
 **Test.** `event_ids_and_cursors_suit_release_0_3_while_it_can_follow_the_chain`.
+
+**Removed in 0.5.0,** with its tests: a network upgrades through 0.4.0, so no older node is beside this release.

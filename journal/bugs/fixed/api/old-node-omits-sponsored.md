@@ -20,3 +20,5 @@ versions 1 and 3.
 
 **Test.** `sdk/typescript/tests/outages.test.ts`, "…behind a round-robin proxy…" and "a page without a slot…", and
 `command_answers::page_without_a_slot_is_refused_in_protocol_version_2`.
+
+**Removed in 0.5.0,** with its tests: a network upgrades through 0.4.0, so no older node is beside this release.

@@ -11,3 +11,5 @@ the proxy selects for none of the 32 requests is not detected.
 **Cost.** One more request for each command and URL, or 32 before protocol version 3.
 
 **Test.** `command_answers::totals_do_not_come_from_a_proxy_with_a_node_that_omits_sponsored_transactions`.
+
+**Removed in 0.5.0,** with its tests: a network upgrades through 0.4.0, so no older node is beside this release.

@@ -13,3 +13,5 @@ other. That replaces a special case for such nodes' truncated totals.
 **Cost.** One status request for each page. These commands need an upgraded node.
 
 **Test.** `command_answers::totals_do_not_come_from_a_node_that_omits_sponsored_transactions`.
+
+**Removed in 0.5.0,** with its tests: a network upgrades through 0.4.0, so no older node is beside this release.

@@ -207,8 +207,7 @@ async fn answer_with_page<T: Serialize>(
     let (origin, scope) = match cursor {
         Some(cursor) => (cursor.origin, cursor.wait_for_origin(scope).await?),
         None => (
-            (scope.head.allows_block_references())
-                .then(|| (&*scope.head.chain_state.header).into()),
+            Some((&*scope.head.chain_state.header).into()),
             scope.wait_for_state(None).await?,
         ),
     };

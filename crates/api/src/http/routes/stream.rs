@@ -79,8 +79,6 @@ struct EventStream {
     /// When a `status` event is due.
     status_time: Instant,
     has_failed: bool,
-    /// Whether an id names a block, and not only its height.
-    has_block_ids: bool,
 }
 
 /// One server-sent `block` event per final block, with the matching receipts
@@ -123,7 +121,6 @@ pub async fn stream_blocks(
         (None, None) => Duration::ZERO,
         _ => STATUS_INTERVAL,
     };
-    let has_block_ids = after.is_some() || scope.head.allows_block_references();
     let (height, caller, inbox) = (scope.get_height(), scope.into_caller(), Arc::default());
     let events = EventStream {
         subscription: Subscription::start(caller.clone(), Arc::clone(&inbox), request, height)?,
@@ -131,7 +128,6 @@ pub async fn stream_blocks(
         inbox,
         status_time: Instant::now() + status_delay,
         has_failed: false,
-        has_block_ids,
     };
     let chunks = stream::unfold(events, async |mut events| {
         let chunk = events.create_chunk().await?;
@@ -149,9 +145,9 @@ pub async fn stream_blocks(
 }
 
 /// Writes an event up to its data.
-fn write_event_start(text: &mut Vec<u8>, name: &str, position: ResumePosition, has_block_id: bool) {
+fn write_event_start(text: &mut Vec<u8>, name: &str, position: ResumePosition) {
     let _ = writeln!(text, "event: {name}");
-    if let Some(block) = position.after.filter(|_| has_block_id) {
+    if let Some(block) = position.after {
         let _ = writeln!(text, "id: {block}");
     } else if let Some(height) = position.next_height.checked_sub(1) {
         let _ = writeln!(text, "id: {height}");
@@ -162,10 +158,8 @@ fn write_event_start(text: &mut Vec<u8>, name: &str, position: ResumePosition, h
 impl EventStream {
     /// Returns the next part of the stream, or `None` at its end.
     async fn create_chunk(&mut self) -> Option<Vec<u8>> {
-        self.has_block_ids |= self.caller.context.get_head().allows_block_references();
-        let has_block_ids = self.has_block_ids;
         let write_prefix = |text: &mut Vec<u8>, block: BlockReference| {
-            write_event_start(text, "block", block.into(), has_block_ids);
+            write_event_start(text, "block", block.into());
         };
         while !self.has_failed && !self.subscription.has_ended() {
             // No event is ahead of the applied state, so the client's next request finds its effects.
@@ -211,7 +205,7 @@ impl EventStream {
     fn create_status_event(&mut self, max_height: u64) -> Vec<u8> {
         self.subscription.skip_unmarked_blocks(max_height);
         let (mut event, position) = (Vec::new(), self.subscription.update_resume_position());
-        write_event_start(&mut event, "status", position, self.has_block_ids);
+        write_event_start(&mut event, "status", position);
         append_json(&mut event, &self.caller.context.get_head().get_freshness());
         event.extend_from_slice(b"\n\n");
         event
