@@ -2,8 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
 
 use meterchain_chain::ChainState;
 use meterchain_storage::TopicSource;
@@ -12,6 +10,7 @@ use tokio::net::TcpListener;
 
 use crate::config::ApiConfig;
 use crate::context::Context;
+use crate::health::SyncReport;
 use crate::queries::topic_source::HeadTopics;
 use crate::services::Services;
 
@@ -45,62 +44,14 @@ impl Api {
         }
     }
 
-    /// Sets whether the node has caught up and may answer from its state.
-    pub fn set_ready(&self, is_ready: bool) {
-        self.0.update_head(|head| {
-            if is_ready && !head.has_caught_up {
-                head.due_time = (self.0.arrivals.lock()).assume_max_delay(Instant::now());
-            }
-            head.has_caught_up = is_ready;
-        });
-    }
-
-    /// Reports that the node applies no more blocks, because of a divergence or a conflict.
-    pub fn report_divergence(&self) {
-        (self.0).update_head(|head| (head.has_diverged, head.has_caught_up) = (true, false));
-    }
-
-    /// Restricts blocks and history to the admin address, because the node's branch may be abandoned.
-    pub fn report_conflict(&self) {
-        self.0
-            .update_head(|head| (head.has_conflict, head.has_caught_up) = (true, false));
-    }
-
-    /// Sets whether peers have later blocks that the node cannot link to its own, which restricts
-    /// stale answers as [`Self::report_conflict`] does.
-    pub fn set_branch_unknown(&self, is_unknown: bool) {
-        (self.0).update_head(|head| head.is_branch_unknown = is_unknown);
-    }
-
-    /// Sets the longest time that blocks take from the producers into this node's state, by its
-    /// round trips and its lag. `None` means that it is unknown.
-    pub fn set_max_delay(&self, max_delay: Option<Duration>) {
-        self.0.arrivals.lock().max_delay = max_delay;
-    }
-
-    /// Sets whether the node is a producer without connections to a quorum, which makes it stale.
-    pub fn set_isolated(&self, is_isolated: bool) {
-        self.0.update_head(|head| head.is_isolated = is_isolated);
-    }
-
-    /// Sets whether the node is a follower whose source of blocks answers its pings.
-    pub fn set_connected(&self, is_connected: bool) {
-        self.0.is_connected.store(is_connected, Ordering::Relaxed);
-    }
-
-    /// Sets, once, the function that returns whether the node is a producer that is not cut off.
-    pub fn set_mesh_check(&self, is_connected: Box<dyn Fn() -> bool + Send + Sync>) {
-        self.0.mesh_check.get_or_init(|| is_connected);
+    /// Replaces what the API knows about the node's position.
+    pub fn publish_sync_report(&self, report: SyncReport) {
+        self.0.publish_sync_report(report);
     }
 
     /// Returns whether later final blocks may exist than the last published one.
     pub fn is_stale(&self) -> bool {
         self.0.get_head().is_stale()
-    }
-
-    /// Sets whether peers are several final blocks ahead, which makes the node stale.
-    pub fn set_lagging(&self, is_lagging: bool) {
-        self.0.update_head(|head| head.is_lagging = is_lagging);
     }
 
     /// Reads the TLS certificate and key again, which also happens every few seconds.

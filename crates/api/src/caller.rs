@@ -56,7 +56,7 @@ impl Caller {
         let keeps_socket =
             self.connection.is_socket() && !self.context.delivery.dismisses_sockets();
         let head = self.context.get_head();
-        let hides_branch = head.may_be_abandoned() && !self.connection.is_admin;
+        let hides_branch = head.get_health().may_be_abandoned && !self.connection.is_admin;
         match (self.allows_stale || keeps_socket) && !hides_branch {
             true => Ok(()),
             false => head.check_fresh(),

@@ -1,7 +1,6 @@
 //! The state that all requests share.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::http::HeaderValue;
@@ -17,7 +16,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::feeds::block_loader::BlockLoader;
 use crate::feeds::delivery::Delivery;
 use crate::final_head::FinalHead;
-use crate::freshness::ArrivalEstimator;
+use crate::health::{ArrivalEstimator, SyncPhase, SyncReport};
 use crate::http::io_threads::WakeModerator;
 use crate::limits::{ClientRateLimiter, ConnectionTable, FairPool, RefusalBudget};
 use crate::queries::abi_cache::AbiCache;
@@ -43,7 +42,7 @@ pub(crate) struct Context {
     pub services: Services,
     pub chain_id_text: HeaderValue,
     head: watch::Sender<Arc<FinalHead>>,
-    pub arrivals: Mutex<ArrivalEstimator>,
+    arrivals: Mutex<ArrivalEstimator>,
     /// The latest final blocks, including certified ones that are not applied yet.
     pub recent_blocks: BlockCache,
     /// Blocks that were read from the history.
@@ -55,10 +54,6 @@ pub(crate) struct Context {
     pub delivery: Delivery,
     pub wake_moderator: WakeModerator,
     bulk_permits: Semaphore,
-    /// See [`crate::Api::set_connected`].
-    pub is_connected: AtomicBool,
-    /// See [`crate::Api::set_mesh_check`].
-    pub mesh_check: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     pub is_draining: watch::Sender<bool>,
     pub reload_signal: Notify,
     pub reads: FairPool,
@@ -81,14 +76,10 @@ impl Context {
             wake_moderator: WakeModerator::default(),
             head: watch::Sender::new(Arc::new(FinalHead {
                 chain_state,
-                has_caught_up: false,
-                has_conflict: false,
-                is_branch_unknown: false,
-                has_diverged: false,
-                is_lagging: false,
-                is_isolated: false,
+                report: SyncPhase::Starting.into(),
                 generation: 0,
-                due_time: Instant::now(),
+                due_time: (services.read_boot_time)(),
+                read_boot_time: services.read_boot_time.clone(),
                 max_age: Duration::from_millis(config.max_age_ms),
             })),
             arrivals: Mutex::default(),
@@ -99,8 +90,6 @@ impl Context {
             abis: AbiCache::default(),
             topic_coverage: TopicCoverageCache::default(),
             bulk_permits: Semaphore::new(MAX_BULK_TASK_COUNT),
-            is_connected: AtomicBool::new(false),
-            mesh_check: OnceLock::new(),
             is_draining: watch::Sender::new(false),
             reload_signal: Notify::new(),
             reads: FairPool::new("read", config.read_threads, READ_QUEUE_LENGTH),
@@ -134,14 +123,30 @@ impl Context {
         // Whoever sees the new head then finds its block.
         self.recent_blocks.insert_block(&block.block);
         self.update_head(|head| {
-            let (slot, now) = (chain_state.header.slot, Instant::now());
+            let (slot, now) = (chain_state.header.slot, (head.read_boot_time)());
             head.due_time = self.arrivals.lock().estimate_due_time(slot, now);
             head.generation += u64::from(!is_child);
             head.chain_state = chain_state.clone();
         });
     }
 
-    pub fn update_head(&self, update: impl FnOnce(&mut FinalHead)) {
+    pub fn publish_sync_report(&self, report: SyncReport) {
+        self.arrivals.lock().max_delay = report.max_delay;
+        let previous = self.get_head().report.clone();
+        // Most reports change only `max_delay`, which must not wake the waiting requests.
+        if (previous.phase, previous.is_branch_unknown) == (report.phase, report.is_branch_unknown)
+        {
+            return;
+        }
+        self.update_head(|head| {
+            if report.phase.has_caught_up() && !previous.phase.has_caught_up() {
+                head.due_time = (self.arrivals.lock()).assume_max_delay((head.read_boot_time)());
+            }
+            head.report = report;
+        });
+    }
+
+    fn update_head(&self, update: impl FnOnce(&mut FinalHead)) {
         // Freeing a state can take milliseconds, so the previous head outlives the channel's lock.
         let _previous_head = self.get_head();
         self.head.send_modify(|head| update(Arc::make_mut(head)));

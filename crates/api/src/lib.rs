@@ -12,7 +12,7 @@ mod context;
 mod error;
 mod feeds;
 mod final_head;
-mod freshness;
+mod health;
 mod http;
 mod limits;
 mod payload;
@@ -22,6 +22,7 @@ mod trusted_proxies;
 
 pub use api::Api;
 pub use config::ApiConfig;
+pub use health::{SyncPhase, SyncReport};
 pub use http::routes::check_cors_origins;
 pub use http::tls::check_tls_files;
 pub use meterchain_models::{ReachablePeers, SkippedProducer};

@@ -1,6 +1,7 @@
 //! What the node provides to the API.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use meterchain_chain::Chain;
 use meterchain_mempool::{Admission, Mempool};
@@ -25,6 +26,8 @@ pub struct Services {
     pub admission: Admission,
     /// The clocks of simulations.
     pub clocks: Clocks,
+    /// Returns the time since the machine's start, suspensions included, by which blocks age.
+    pub read_boot_time: Arc<dyn Fn() -> Duration + Send + Sync>,
     /// Returns a snapshot manifest or part, or the reason why it is unavailable.
     pub read_snapshot: Arc<dyn Fn(SnapshotQuery) -> SnapshotFuture + Send + Sync>,
     /// Returns the body of `/metrics`.

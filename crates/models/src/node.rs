@@ -15,7 +15,7 @@ pub struct NodeStatus {
     pub ready: bool,
     /// Whether the node's latest final block may be far behind the chain's, or the chain has halted.
     pub stale: bool,
-    /// The age of the latest final block, by the node's monotonic clock.
+    /// The age of the latest final block, by the node's boot clock.
     pub age_ms: u64,
     /// The id that signatures cover.
     #[schema(value_type = schema::Hash)]
@@ -85,7 +85,7 @@ pub struct Freshness {
     pub epoch: u64,
     /// Whether that block may be far behind the chain's latest, or the chain has halted.
     pub stale: bool,
-    /// Its age, by the node's monotonic clock.
+    /// Its age, by the node's boot clock.
     pub age_ms: u64,
 }
 

@@ -135,7 +135,7 @@ pub struct SocketStatus {
     pub height: u64,
     /// The slot of that block.
     pub slot: u64,
-    /// The age of that block, by the node's monotonic clock.
+    /// The age of that block, by the node's boot clock.
     pub age_ms: u64,
     /// Whether the node is stale or lags. Without `allow_stale=true`, the socket then stays open
     /// only while its receipts and feeds are current.

@@ -40,6 +40,7 @@ pub use config::{
     StorageConfig,
 };
 pub use evidence::{Evidence, ReplayOutcome};
+pub use meterchain_api::{SyncPhase, SyncReport};
 pub use metrics::NodeMetrics;
 pub use node::Node;
 pub use recovery::recover_final_state;

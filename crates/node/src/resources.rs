@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
+use meterchain_api::{Api, SyncReport};
 use meterchain_chain::ChainState;
 use meterchain_crypto::ProducerKeys;
 use meterchain_platform::{Clocks, PeerFilter, WorkerPool};
@@ -19,34 +19,22 @@ pub trait NodeListener: Send + Sync {
     /// Takes a follower's newest final blocks as soon as they are verified, before their replay.
     fn publish_certified(&self, _block: &Block) {}
 
-    /// Takes `true` once the node has caught up, and `false` if it stops applying blocks.
-    fn set_ready(&self, is_ready: bool);
+    /// Takes the node's position whenever it may have changed.
+    fn publish_sync_report(&self, report: SyncReport);
+}
 
-    /// Called once a divergence or a conflict has stopped the ledger.
-    fn report_divergence(&self) {
-        self.set_ready(false);
+impl NodeListener for Api {
+    fn publish_final(&self, block: &FinalBlock, state: &ChainState) {
+        Api::publish_final(self, block, state);
     }
 
-    /// Called once the node has seen conflicting certificates.
-    fn report_conflict(&self) {}
+    fn publish_certified(&self, block: &Block) {
+        Api::publish_certified(self, block);
+    }
 
-    /// Takes `true` from when peers have pruned the node's next block until the node applies one.
-    fn set_branch_unknown(&self, _is_unknown: bool) {}
-
-    /// Takes `true` when the node falls several final blocks behind, and `false` when it recovers.
-    fn set_lagging(&self, _is_lagging: bool) {}
-
-    /// Takes `true` when a producer is cut off from the quorum that makes the blocks.
-    fn set_isolated(&self, _is_isolated: bool) {}
-
-    /// Takes whether the node is a follower whose source of blocks answers its pings.
-    fn set_connected(&self, _is_connected: bool) {}
-
-    /// Takes the function that returns whether the node is a producer that is not cut off.
-    fn set_mesh_check(&self, _is_connected: Box<dyn Fn() -> bool + Send + Sync>) {}
-
-    /// Takes the longest time that blocks need from the producers into the node's state, if known.
-    fn set_max_delay(&self, _max_delay: Option<Duration>) {}
+    fn publish_sync_report(&self, report: SyncReport) {
+        Api::publish_sync_report(self, report);
+    }
 }
 
 /// What a node gets from its machine. A simulation supplies its own of each.

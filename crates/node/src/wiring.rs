@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::anyhow;
 use bytes::Bytes;
 use futures::future::{self, FutureExt};
+use meterchain_api::SyncPhase;
 use meterchain_chain::{Chain, ChainState, VerifiedEntries};
 use meterchain_consensus::{ConsensusConfig, EpochStart, MeshReceiver, RuntimeContext};
 use meterchain_mempool::{Admission, Mempool};
@@ -56,7 +57,8 @@ pub(crate) struct StatusChannels {
     local_status: watch::Sender<LocalStatus>,
     epochs: watch::Sender<EpochStart>,
     network_round: watch::Sender<Option<Round>>,
-    has_diverged: watch::Sender<bool>,
+    /// `Diverged` or `Conflicted`, once the ledger has stopped.
+    ledger_stop: watch::Sender<Option<SyncPhase>>,
 }
 
 impl StatusChannels {
@@ -68,7 +70,7 @@ impl StatusChannels {
             local_status: watch::Sender::new(local_status),
             epochs: watch::Sender::new(find_epoch_start(state, &resources.history)?),
             network_round: watch::Sender::new(None),
-            has_diverged: watch::Sender::new(false),
+            ledger_stop: watch::Sender::new(None),
         })
     }
 }
@@ -200,7 +202,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             mesh: connections.mesh.clone(),
             local_status: self.status.local_status.subscribe(),
             network_status: connections.network.subscribe(),
-            has_diverged: self.status.has_diverged.subscribe(),
+            ledger_stop: self.status.ledger_stop.subscribe(),
         };
         let task = sampler.start(self.context.child("clock"), &self.metrics);
         self.tasks.spawn_shared("status_metrics", task.map(Ok));
@@ -296,7 +298,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             network_round: self.status.network_round.subscribe(),
             network_status: connections.network.subscribe(),
             mesh: connections.mesh.clone(),
-            has_diverged: self.status.has_diverged.subscribe(),
+            ledger_stop: self.status.ledger_stop.subscribe(),
             local_status: self.status.local_status.clone(),
             epochs: self.status.epochs.clone(),
         };
@@ -389,8 +391,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             self.chain.clone(),
             inputs,
             self.resources.evidence_directory.clone(),
-            self.status.has_diverged.clone(),
-            self.listener.clone(),
+            self.status.ledger_stop.clone(),
             connections.network,
         );
         self.tasks
@@ -416,41 +417,41 @@ async fn run_ledger(
     chain: Chain,
     inputs: LedgerInputs,
     evidence_directory: Option<PathBuf>,
-    has_diverged: watch::Sender<bool>,
-    listener: Arc<dyn NodeListener>,
+    ledger_stop: watch::Sender<Option<SyncPhase>>,
     network: Network,
 ) -> anyhow::Result<()> {
     if let Some(directory) = &evidence_directory
         && let Some(path) = find_conflict_evidence(directory)
             .map_err(|error| anyhow!("cannot read {}: {error}", directory.display()))?
     {
-        has_diverged.send_replace(true);
+        ledger_stop.send_replace(Some(SyncPhase::Conflicted));
         network.withhold_history();
-        listener.report_conflict();
         error!(path = %path.display(), "this node has seen conflicting certificates and applies no blocks; move the evidence away to continue on this node's branch");
         drop((ledger, inputs));
         return future::pending().await;
     }
     let Err(stop) = ledger.run(inputs).await;
-    let report_cause = |cause: anyhow::Error| {
-        has_diverged.send_replace(true);
+    let report_cause = |phase, cause: anyhow::Error| {
+        ledger_stop.send_replace(Some(phase));
         error!("{cause}; this node applies no more blocks");
         evidence_directory.ok_or(cause)
     };
     let path = match stop {
         LedgerStop::Fault(fault) => return Err(fault.into()),
         LedgerStop::Diverged(divergence) => {
-            let directory = report_cause(anyhow!(
-                "replay disagrees with certified block {}: {}",
-                divergence.block.block.header.height,
-                divergence.reason
-            ))?;
+            let directory = report_cause(
+                SyncPhase::Diverged,
+                anyhow!(
+                    "replay disagrees with certified block {}: {}",
+                    divergence.block.block.header.height,
+                    divergence.reason
+                ),
+            )?;
             divergence.save_evidence(&chain, &directory)?
         }
         LedgerStop::Conflict(conflict) => {
             network.withhold_history();
-            listener.report_conflict();
-            conflict.save_evidence(&report_cause(anyhow!("{conflict}"))?)?
+            conflict.save_evidence(&report_cause(SyncPhase::Conflicted, anyhow!("{conflict}"))?)?
         }
     };
     error!(path = %path.display(), "saved the evidence");

@@ -1,6 +1,7 @@
 //! The machine-dependent services that the node injects, so that a simulation can replace them.
 
 mod activity;
+mod boot_clock;
 mod cache_hint;
 mod clock;
 mod cpu_meter;
@@ -14,6 +15,7 @@ mod work_clock;
 mod worker_pool;
 
 pub use activity::{Activity, report_progress};
+pub use boot_clock::read_boot_time;
 pub use cache_hint::{prefetch_address, prefetch_value};
 pub use clock::{Clocks, CpuClock, SystemClock, WallClock};
 pub use file::File;

@@ -8,14 +8,13 @@ use std::time::Duration;
 use anyhow::Context;
 use commonware_runtime::{Runner as _, Supervisor as _, tokio as runtime};
 use meterchain_api::{Api, Services};
-use meterchain_chain::ChainState;
 use meterchain_consensus::SteadyContext;
 use meterchain_crypto::ProducerKeys;
-use meterchain_node::{Node, NodeConfig, NodeListener, NodeResources};
+use meterchain_node::{Node, NodeConfig, NodeResources};
 use meterchain_platform::{AllowAllPeers, Clocks, PeerFilter, WorkerPool};
 use meterchain_storage::snapshot::TrustAnchor;
 use meterchain_transport::{ProbeReply, bind_datagram_socket};
-use meterchain_types::{Block, FinalBlock, LocalFault};
+use meterchain_types::LocalFault;
 use tokio::net::TcpListener;
 use tracing::{info, warn};
 
@@ -33,54 +32,6 @@ use crate::signals::{catch_hangups, handle_signals, is_terminating};
 
 const MAX_DEFAULT_WORKER_THREADS: usize = 16;
 const FAULT_CONTROLS_POLL_INTERVAL: Duration = Duration::from_millis(50);
-
-struct ApiListener(Api);
-
-impl NodeListener for ApiListener {
-    fn publish_final(&self, block: &FinalBlock, state: &ChainState) {
-        self.0.publish_final(block, state);
-    }
-
-    fn publish_certified(&self, block: &Block) {
-        self.0.publish_certified(block);
-    }
-
-    fn set_ready(&self, is_ready: bool) {
-        self.0.set_ready(is_ready);
-    }
-
-    fn report_divergence(&self) {
-        self.0.report_divergence();
-    }
-
-    fn report_conflict(&self) {
-        self.0.report_conflict();
-    }
-
-    fn set_branch_unknown(&self, is_unknown: bool) {
-        self.0.set_branch_unknown(is_unknown);
-    }
-
-    fn set_lagging(&self, is_lagging: bool) {
-        self.0.set_lagging(is_lagging);
-    }
-
-    fn set_isolated(&self, is_isolated: bool) {
-        self.0.set_isolated(is_isolated);
-    }
-
-    fn set_connected(&self, is_connected: bool) {
-        self.0.set_connected(is_connected);
-    }
-
-    fn set_mesh_check(&self, is_connected: Box<dyn Fn() -> bool + Send + Sync>) {
-        self.0.set_mesh_check(is_connected);
-    }
-
-    fn set_max_delay(&self, max_delay: Option<Duration>) {
-        self.0.set_max_delay(max_delay);
-    }
-}
 
 /// Runs a node until SIGTERM, SIGINT or a local fault. Its data needs no shutdown sequence.
 pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
@@ -225,6 +176,7 @@ async fn serve_node(
         mempool: node.mempool.clone(),
         admission: node.admission.clone(),
         clocks,
+        read_boot_time: Arc::new(meterchain_platform::read_boot_time),
         render_metrics: Arc::new(move || metrics.render_text()),
         record_refusal: Arc::new(move |code| refusal_metrics.record_refusal(code)),
         list_skipped_producers: Arc::new(move || turn_metrics.list_skipped_producers()),
@@ -243,7 +195,7 @@ async fn serve_node(
     tokio::select! {
         biased;
         result = handle_signals(&api) => result.context("cannot handle signals"),
-        result = node.run(context, Arc::new(ApiListener(api.clone()))) => result,
+        result = node.run(context, Arc::new(api.clone())) => result,
         result = api.clone().serve(api_listener) => result.context("the HTTP API failed"),
     }
 }

@@ -10,6 +10,7 @@ use meterchain_consensus::authorize_voting;
 use meterchain_mempool::{Admission, Mempool};
 use meterchain_node::{
     Node, NodeConfig, NodeListener, NodeMetrics, NodeResources, ProducerConfig, RelayConfig,
+    SyncReport,
 };
 use meterchain_platform::WorkerPool;
 use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem, StateStore};
@@ -77,7 +78,8 @@ impl NodeListener for CheckingListener {
         }
     }
 
-    fn set_ready(&self, is_ready: bool) {
+    fn publish_sync_report(&self, report: SyncReport) {
+        let is_ready = report.phase.has_caught_up();
         let mut status = self.status.lock();
         status.is_ready = is_ready;
         assert!(

@@ -100,7 +100,9 @@ impl Dispatcher {
         // Commands identify a node, and learn that it is not ready, from these paths.
         let is_chain_data =
             path.starts_with("/v1/") && !["/v1/status", "/v1/chain", SOCKET_PATH].contains(&path);
-        if is_chain_data && !self.connection.is_admin && self.context.get_head().may_be_abandoned()
+        if is_chain_data
+            && !self.connection.is_admin
+            && self.context.get_head().get_health().may_be_abandoned
         {
             requirements.allows_stale = false;
         }

@@ -1,5 +1,6 @@
 //! Positions and caches when a recovery has given heights to other blocks.
 
+use meterchain_api::SyncPhase;
 use meterchain_testkit::TestChain;
 use meterchain_types::{FinalBlock, Rules};
 use serde_json::json;
@@ -91,7 +92,7 @@ fn feed_resumes_only_after_a_block_of_the_live_branch() {
                 .unwrap()
                 .contains("branch_abandoned")
         );
-        server.api.set_lagging(true);
+        server.set_phase(SyncPhase::Lagging);
         assert_eq!(resume_feed(&server, &abandoned).await, "not_ready");
     });
 }
@@ -240,9 +241,9 @@ fn certified_block_of_another_branch_joins_no_feed() {
 #[test]
 fn conflict_closes_the_open_sockets_that_allow_stale_answers() {
     run_test(async |server| {
-        server.api.set_lagging(true);
+        server.set_phase(SyncPhase::Lagging);
         let mut socket = server.open_socket("allow_stale=true").await;
-        server.api.report_conflict();
+        server.set_phase(SyncPhase::Conflicted);
         assert_eq!(socket.receive_close().await, "1013 not_ready");
     });
 }

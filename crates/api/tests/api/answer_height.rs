@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use meterchain_api::SyncPhase;
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -41,7 +42,7 @@ fn staleness_is_checked_after_the_wait_for_a_height() {
             tokio::spawn(request.send())
         });
         sleep(ARRIVAL_DELAY).await;
-        server.api.set_lagging(true);
+        server.set_phase(SyncPhase::Lagging);
         server.finalize_block(&[]);
         for response in responses {
             assert_eq!(response.await.unwrap().unwrap().status(), 503);

@@ -1,7 +1,7 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use meterchain_api::ApiConfig;
+use meterchain_api::{ApiConfig, SyncPhase};
 use meterchain_mempool::MempoolConfig;
 use serde_json::json;
 
@@ -205,7 +205,7 @@ fn stale_node_with_a_full_mempool_blames_no_sender() {
         ..MempoolConfig::default()
     };
     run_with_mempool_config(create_config(), mempool_config, async |server| {
-        server.api.set_lagging(true);
+        server.set_phase(SyncPhase::Lagging);
         let batch = Vec::from_iter((0..200).map(|_| server.chain.sign_roll("player0")));
         let results = server.submit_batch("", &batch).await.unwrap();
         assert_eq!(results[0]["status"], "pending");

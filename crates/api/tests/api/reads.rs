@@ -1,3 +1,4 @@
+use meterchain_api::SyncPhase;
 use meterchain_state::Proof;
 use meterchain_types::{FinalBlock, Hash, decode, state_key};
 use serde_json::{Value, json};
@@ -172,7 +173,7 @@ fn block_routes_agree_with_the_chain() {
 #[test]
 fn node_that_is_not_ready_gives_no_stale_answer() {
     run_test(async |server| {
-        server.api.set_ready(false);
+        server.set_phase(SyncPhase::Starting);
         for path in [
             "/health/ready",
             "/v1/accounts/player0",

@@ -9,10 +9,10 @@ use base64::engine::general_purpose::STANDARD;
 use commonware_runtime::Runner as _;
 use commonware_runtime::tokio::{Config, Runner};
 use meterchain_abi::Abi;
-use meterchain_api::{Api, ApiConfig, Services};
+use meterchain_api::{Api, ApiConfig, Services, SyncPhase};
 use meterchain_chain::ChainState;
 use meterchain_mempool::{Admission, AdmissionConfig, Mempool, MempoolConfig};
-use meterchain_platform::{Clocks, CpuClock, SystemClock};
+use meterchain_platform::{Clocks, CpuClock, SystemClock, read_boot_time};
 use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem, StateStore};
 use meterchain_testkit::{ARCADE_CODE, TestChain};
 use meterchain_types::{Block, FinalBlock, Hash, SignedTransaction};
@@ -35,6 +35,8 @@ pub struct TestServer {
     pub mempool: Mempool,
     pub client: Client,
     pub url: String,
+    /// The seconds that the boot clock has counted and `Instant` has not.
+    pub suspended_seconds: Arc<AtomicU64>,
 }
 
 /// The clock of a simulation thread on a saturated machine: 1 s of real time passes between readings.
@@ -119,7 +121,12 @@ pub fn run_with_history(
     let directory = tempfile::tempdir().unwrap();
     Runner::new(Config::new().with_storage_directory(directory.path())).start(async |context| {
         let verifier = chain.chain.verifier().clone();
+        let suspended_seconds = Arc::new(AtomicU64::new(0));
+        let boot_offset = suspended_seconds.clone();
         let services = Services {
+            read_boot_time: Arc::new(move || {
+                read_boot_time() + Duration::from_secs(boot_offset.load(Ordering::Relaxed))
+            }),
             chain: chain.chain.clone(),
             history: history.clone(),
             mempool: mempool.clone(),
@@ -144,7 +151,7 @@ pub fn run_with_history(
             render_metrics: Arc::new(|| "meterchain_test 1\n".into()),
         };
         let api = Api::new(config, services, chain.head.clone());
-        api.set_ready(true);
+        api.publish_sync_report(SyncPhase::Current.into());
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let serving = tokio::spawn(api.clone().serve(listener));
@@ -157,6 +164,7 @@ pub fn run_with_history(
             mempool,
             client: create_client(),
             url,
+            suspended_seconds,
         };
         tokio::time::timeout(TEST_TIMEOUT, test(server))
             .await
@@ -210,6 +218,10 @@ pub fn encode_batch(transactions: &[SignedTransaction]) -> Value {
 }
 
 impl TestServer {
+    pub fn set_phase(&self, phase: SyncPhase) {
+        self.api.publish_sync_report(phase.into());
+    }
+
     pub fn build_get(&self, path: &str) -> RequestBuilder {
         self.client.get(format!("{}{path}", self.url))
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::select_all;
+use meterchain_api::SyncPhase;
 use meterchain_archive::Archive;
 use meterchain_storage::{HistoryConfig, HistoryStore};
 use meterchain_testkit::TestChain;
@@ -34,7 +35,7 @@ fn socket_gets_results_and_its_close_while_its_feed_waits_for_the_disk() {
         server.wait_until_pending(&batch[0]).await;
         server.certify_block(&batch);
         assert_eq!(socket.receive_message("result").await["status"], "final");
-        server.api.set_ready(false);
+        server.set_phase(SyncPhase::Starting);
         assert_eq!(socket.receive_close().await, "1013 not_ready");
         server.disk.set_blocked(false);
     });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::{SinkExt, StreamExt};
-use meterchain_api::ApiConfig;
+use meterchain_api::{ApiConfig, SyncPhase};
 use meterchain_types::{Hash, MAX_TRANSACTION_BYTES, SystemAction};
 use serde_json::json;
 use tokio_tungstenite::tungstenite::Message;
@@ -359,7 +359,7 @@ fn executed_transaction_is_not_refused_while_the_socket_admits_nothing() {
         let [executed, other] = ["player0", "player1"].map(|name| server.chain.sign_roll(name));
         server.finalize_block(std::slice::from_ref(&executed));
         let mut socket = server.open_socket("allow_stale=true").await;
-        server.api.set_ready(false);
+        server.set_phase(SyncPhase::Starting);
         assert_eq!(socket.receive_message("status").await["stale"], true);
         for (transaction, expected) in [(&other, "refused"), (&executed, "final")] {
             socket.submit_transaction(transaction).await;
@@ -382,7 +382,7 @@ fn lagging_node_sends_its_players_elsewhere() {
     run_test(async |server| {
         let mut socket = server.open_socket("").await;
         let mut tolerant_socket = server.open_socket("allow_stale=true").await;
-        server.api.set_lagging(true);
+        server.set_phase(SyncPhase::Lagging);
         assert_eq!(socket.receive_close().await, "1013 not_ready");
         let error = server.try_open_socket("", &[]).await.err();
         assert_eq!(error.unwrap(), "503 not_ready");
@@ -390,7 +390,7 @@ fn lagging_node_sends_its_players_elsewhere() {
             tolerant_socket.receive_message("status").await["stale"],
             true
         );
-        server.api.set_lagging(false);
+        server.set_phase(SyncPhase::Current);
         assert_eq!(
             tolerant_socket.receive_message("status").await["stale"],
             false
@@ -411,7 +411,7 @@ fn lagging_node_keeps_the_sockets_that_it_serves_from_certified_blocks() {
                 height
             );
         }
-        server.api.set_lagging(true);
+        server.set_phase(SyncPhase::Lagging);
         assert_eq!(socket.get_status().await["stale"], true);
         for (block, height) in blocks.iter().zip(17..=18) {
             server.apply_block(block);
@@ -420,7 +420,7 @@ fn lagging_node_keeps_the_sockets_that_it_serves_from_certified_blocks() {
                 height
             );
         }
-        server.api.set_ready(false);
+        server.set_phase(SyncPhase::Starting);
         assert_eq!(socket.receive_close().await, "1013 not_ready");
     });
 }

@@ -1,6 +1,7 @@
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use meterchain_api::ApiConfig;
+use meterchain_api::{ApiConfig, SyncPhase, SyncReport};
 use meterchain_types::Hash;
 use reqwest::RequestBuilder;
 use serde_json::json;
@@ -52,7 +53,7 @@ fn node_without_a_recent_block_fails_readiness_and_marks_every_answer() {
 #[test]
 fn lagging_node_admits_and_makes_no_refusal_from_its_state() {
     run_test(async |server| {
-        server.api.set_lagging(true);
+        server.set_phase(SyncPhase::Lagging);
         let chain = &server.chain;
         let unknown_key =
             chain.sign_with_keys(chain.sign_roll("player1").body().clone(), &["player2"]);
@@ -91,7 +92,7 @@ fn lagging_node_admits_and_makes_no_refusal_from_its_state() {
 #[test]
 fn admitted_transaction_gets_no_error_while_the_node_lags() {
     run_test(async |mut server| {
-        server.api.set_lagging(true);
+        server.set_phase(SyncPhase::Lagging);
         assert_eq!(server.get_json("/v1/status").await["stale"], true);
         let batch = [server.chain.sign_roll("player0")];
         let timed_out = server.submit_batch("wait=final&timeout_ms=10", &batch);
@@ -145,7 +146,7 @@ fn stale_node_blames_no_producer() {
         }
         let producers = server.get_json("/v1/producers").await;
         assert_eq!(producers["producers"][0]["is_live"], true);
-        server.api.set_ready(false);
+        server.set_phase(SyncPhase::Starting);
         let producers = server.get_json("/v1/producers").await;
         assert_eq!(producers["producers"][0]["is_live"], json!(null));
         assert!(producers["producers"][0]["last_height"].is_u64());
@@ -166,7 +167,7 @@ fn lagging_node_refuses_requests_from_a_proxy_and_ends_their_waits() {
             .await;
         server.wait_until_pending(&batch[0]).await;
 
-        server.api.set_lagging(true);
+        server.set_phase(SyncPhase::Lagging);
         assert_eq!(waiting.await.unwrap().1["results"][0]["status"], "pending");
         assert!(stream.unwrap().text().await.is_ok());
         let read = add_proxy_header(server.build_get("/v1/accounts/player0"));
@@ -196,12 +197,79 @@ fn node_that_catches_up_over_a_delayed_path_is_stale() {
         ..create_config()
     };
     run_with_config(config, async |mut server| {
-        server.api.set_ready(false);
+        server.set_phase(SyncPhase::Starting);
         server.finalize_block(&[]);
-        server.api.set_max_delay(Some(Duration::from_secs(8)));
-        server.api.set_ready(true);
+        server.api.publish_sync_report(SyncReport {
+            max_delay: Some(Duration::from_secs(8)),
+            ..SyncPhase::Current.into()
+        });
         let status = server.get_json("/v1/status").await;
         assert_eq!(status["stale"], true);
         assert!(status["age_ms"].as_u64().unwrap() >= 8_000);
+    });
+}
+
+#[test]
+fn state_from_before_a_suspension_is_stale_until_the_node_has_a_new_block() {
+    let config = ApiConfig {
+        max_age_ms: 1_000_000,
+        ..create_config()
+    };
+    run_with_config(config, async |mut server| {
+        let path = "/v1/accounts/player0";
+        server.finalize_block(&[]);
+        assert_eq!(
+            describe_response(server.build_get(path)).await,
+            "200 1 false"
+        );
+        server.suspended_seconds.store(3_600, Ordering::Relaxed);
+        assert_eq!(
+            describe_response(server.build_get(path)).await,
+            "200 1 true"
+        );
+        let results = server.submit_batch("", &[server.chain.sign_roll("nobody")]);
+        assert_eq!(results.await.unwrap()[0]["error"]["code"], "not_ready");
+        // This block was made during the suspension.
+        server.finalize_block(&[]);
+        assert_eq!(
+            describe_response(server.build_get(path)).await,
+            "200 2 true"
+        );
+        server.chain.next_slot += 7_200;
+        server.finalize_block(&[]);
+        assert_eq!(
+            describe_response(server.build_get(path)).await,
+            "200 3 false"
+        );
+    });
+}
+
+#[test]
+fn each_phase_permits_only_its_answers() {
+    run_test(async |server| {
+        for (phase, is_branch_unknown, expected) in [
+            (SyncPhase::Starting, false, [503, 503, 200]),
+            (SyncPhase::Current, false, [200, 200, 200]),
+            (SyncPhase::Lagging, false, [503, 200, 200]),
+            (SyncPhase::Lagging, true, [503, 503, 503]),
+            (SyncPhase::Isolated, false, [503, 200, 200]),
+            (SyncPhase::Diverged, false, [503, 503, 200]),
+            (SyncPhase::Conflicted, false, [503, 503, 503]),
+        ] {
+            server.api.publish_sync_report(SyncReport {
+                is_branch_unknown,
+                ..phase.into()
+            });
+            let mut statuses = Vec::new();
+            for path in ["/health/ready", "/v1/accounts/player0", "/v1/blocks/0"] {
+                statuses.push(send_request(server.build_get(path)).await.0);
+            }
+            assert_eq!(statuses, expected, "{phase:?}");
+            let has_diverged = matches!(phase, SyncPhase::Diverged | SyncPhase::Conflicted);
+            assert_eq!(
+                server.get_json("/v1/status").await["has_diverged"],
+                has_diverged
+            );
+        }
     });
 }

@@ -52,7 +52,7 @@ impl MockNode {
 }
 
 pub fn create_error(code: &str, is_retryable: bool) -> Value {
-    json!({ "code": code, "message": "", "retryable": is_retryable })
+    json!({ "code": code, "message": "", "retryable": is_retryable, "details": {} })
 }
 
 async fn answer_request(State(script): State<Arc<Mutex<Script>>>, request: Request) -> Response {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use commonware_runtime::Clock;
+use meterchain_api::SyncPhase;
 use meterchain_consensus::GateState;
 use meterchain_mempool::Mempool;
 use meterchain_network::{LocalStatus, NetworkStatus};
@@ -25,7 +26,7 @@ const NODE_GAUGES: [GaugeDefinition<StatusSampler>; 12] = [
     (
         "diverged",
         "1 if replay or the final chain disagrees with a certified block",
-        |node| (*node.has_diverged.borrow()).into(),
+        |node| node.ledger_stop.borrow().is_some().into(),
     ),
     (
         "final_height",
@@ -132,7 +133,7 @@ pub(crate) struct StatusSampler {
     pub mesh: Option<Mesh>,
     pub local_status: watch::Receiver<LocalStatus>,
     pub network_status: watch::Receiver<NetworkStatus>,
-    pub has_diverged: watch::Receiver<bool>,
+    pub ledger_stop: watch::Receiver<Option<SyncPhase>>,
 }
 
 impl StatusSampler {

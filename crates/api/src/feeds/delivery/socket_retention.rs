@@ -21,7 +21,8 @@ pub struct SocketRetention {
 impl SocketRetention {
     /// Returns how long the sockets stay open if no further block arrives.
     pub fn compute_remaining_time(&mut self, context: &Context, head: &FinalHead) -> Duration {
-        if !head.has_caught_up || head.is_isolated {
+        let health = head.get_health();
+        if !health.can_serve_sockets {
             return Duration::ZERO;
         }
         let delivered = context.find_block_reference(head, context.delivery.get_height());
@@ -29,9 +30,8 @@ impl SocketRetention {
             block.slot.saturating_sub(head.chain_state.header.slot)
         });
         let lead = Duration::from_micros(slot_count.saturating_mul(SLOT_DURATION_US));
-        let remaining_time =
-            (head.max_age.saturating_add(lead)).saturating_sub(head.due_time.elapsed());
-        if !head.is_lagging || slot_count > 0 {
+        let remaining_time = (head.max_age.saturating_add(lead)).saturating_sub(health.age);
+        if !health.is_lagging || slot_count > 0 {
             self.grace_end_time = None;
             return remaining_time;
         }

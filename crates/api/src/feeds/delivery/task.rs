@@ -36,19 +36,19 @@ pub async fn deliver_blocks(context: Arc<Context>) {
             deliver_block(&context, &block, false, &mut wakeups);
         }
         let retention_time = retention.compute_remaining_time(&context, &head);
-        let (is_stale, dismisses_sockets) = (head.is_stale(), retention_time.is_zero());
+        let (health, dismisses_sockets) = (head.get_health(), retention_time.is_zero());
         (delivery.dismisses_sockets).store(dismisses_sockets, Ordering::Release);
         let new_status = (
-            is_stale,
+            health.is_stale,
             dismisses_sockets,
-            head.may_be_abandoned(),
+            health.may_be_abandoned,
             head.chain_state.epoch.protocol_version,
         );
         if status.replace(new_status) != Some(new_status) {
             context.connections.notify_status_change();
         }
-        let staleness_time = match is_stale {
-            false => Some(head.get_time_until_stale()),
+        let staleness_time = match health.is_stale {
+            false => Some(head.max_age.saturating_sub(health.age)),
             true => (!dismisses_sockets).then_some(retention_time),
         };
         drop(head);
@@ -97,7 +97,7 @@ fn take_certified_block(context: &Context) -> Option<Arc<IndexedBlock>> {
     };
     // The relay verifies only the certificate, and a recovery can have abandoned this node's branch.
     let head = context.get_head();
-    if head.has_diverged
+    if head.get_health().has_diverged
         || context.find_block_reference(&head, height - 1)?.id != block.header.parent_id
         || list_system_actions(&block).any(|action| action.as_str() == "deploy")
     {

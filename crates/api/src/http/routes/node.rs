@@ -34,7 +34,7 @@ pub async fn get_status(
         max_protocol_version: PROTOCOL_VERSION,
         skipped_producers: (services.list_skipped_producers)(),
         reachable_peers: (services.list_reachable_peers)(),
-        has_diverged: head.has_diverged,
+        has_diverged: head.get_health().has_diverged,
         version: env!("CARGO_PKG_VERSION").to_owned(),
     }))
 }

@@ -425,11 +425,7 @@ impl Session {
             slot: head.chain_state.header.slot,
             age_ms: freshness.age_ms,
             stale: freshness.stale,
-            is_connected: context.is_connected.load(Ordering::Relaxed)
-                || context
-                    .mesh_check
-                    .get()
-                    .is_some_and(|is_connected| is_connected()),
+            is_connected: (head.report.is_connected)(),
             subscriptions: positions.collect(),
         };
         let is_stale = self.caller.allows_stale && status.stale;

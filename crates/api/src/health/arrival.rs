@@ -1,4 +1,4 @@
-//! Estimates how old a final block is from the monotonic clock, so that a wrong wall clock has no
+//! Estimates how old a final block is from the boot clock, so that a wrong wall clock has no
 //! effect on whether the node counts as stale.
 //!
 //! The time since the last block arrived is not enough: a node that receives old blocks, after a
@@ -8,11 +8,11 @@
 //! Blocks also arrive later when the producers' clocks go back. Only the part of a delay that the
 //! node's round trips and lag cannot explain is attributed to that.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use meterchain_types::SLOT_DURATION_US;
 
-/// Allows the monotonic clock to run faster than the producers' clocks by one part in this many.
+/// Allows the boot clock to run faster than the producers' clocks by one part in this many.
 const CLOCK_DRIFT_DIVISOR: u32 = 1_000;
 /// A block whose delay exceeds the previous one's by more than this can follow a step of the clocks.
 const STEADY_TOLERANCE: Duration = Duration::from_secs(1);
@@ -25,12 +25,15 @@ const STEADY_DURATION: Duration = Duration::from_secs(30);
 /// A delay that varies more than this within that time does not come from a clock.
 const MAX_SLEW_SPREAD: Duration = Duration::from_secs(5);
 
+/// The time since the machine's start, suspensions included.
+pub type BootTime = Duration;
+
 #[derive(Default)]
 pub struct ArrivalEstimator {
-    /// See [`crate::Api::set_max_delay`].
+    /// See [`super::SyncReport::max_delay`].
     pub max_delay: Option<Duration>,
     /// The slot and the due time of the previous block.
-    previous: Option<(u64, Instant)>,
+    previous: Option<(u64, BootTime)>,
     previous_delay: Duration,
     /// The part of that delay that has appeared in steps.
     step_delay: Duration,
@@ -40,7 +43,7 @@ pub struct ArrivalEstimator {
 
 /// The extremes of the unexplained delays since `start_time`.
 struct DelayWindow {
-    start_time: Instant,
+    start_time: BootTime,
     min_delay: Duration,
     max_delay: Duration,
 }
@@ -50,7 +53,7 @@ impl DelayWindow {
     fn record_delay(
         window: &mut Option<Self>,
         delay: Duration,
-        now: Instant,
+        now: BootTime,
         duration: Duration,
     ) -> Option<Self> {
         let current = window.get_or_insert(Self {
@@ -66,14 +69,13 @@ impl DelayWindow {
 
 impl ArrivalEstimator {
     /// Returns when a node without delay would have received the block of `slot`.
-    pub fn estimate_due_time(&mut self, slot: u64, now: Instant) -> Instant {
+    pub fn estimate_due_time(&mut self, slot: u64, now: BootTime) -> BootTime {
         let predicted_time = self.previous.and_then(|(previous_slot, due_time)| {
             let slot_count = slot.saturating_sub(previous_slot);
             let interval = Duration::from_micros(slot_count.checked_mul(SLOT_DURATION_US)?);
             due_time.checked_add(interval + interval / CLOCK_DRIFT_DIVISOR)
         });
-        let delay =
-            predicted_time.map_or(Duration::ZERO, |time| now.saturating_duration_since(time));
+        let delay = predicted_time.map_or(Duration::ZERO, |time| now.saturating_sub(time));
         self.previous_delay = delay - self.estimate_clock_change(delay, now);
         let due_time = now - self.previous_delay;
         self.previous = Some((slot, due_time));
@@ -82,19 +84,19 @@ impl ArrivalEstimator {
 
     /// Returns the latest block's due time, for a node that has just caught up. All of its blocks
     /// so far can have been late, so it assumes `max_delay` until blocks or round trips disprove it.
-    pub fn assume_max_delay(&mut self, now: Instant) -> Instant {
+    pub fn assume_max_delay(&mut self, now: BootTime) -> BootTime {
         let Some((_, due_time)) = &mut self.previous else {
             return now;
         };
         let step = (self.max_delay.unwrap_or_default()).saturating_sub(self.previous_delay);
-        *due_time = due_time.checked_sub(step).unwrap_or(*due_time);
+        *due_time = due_time.saturating_sub(step);
         self.previous_delay += step;
         self.step_delay += step;
         *due_time
     }
 
     /// Returns the part of `delay` that is proven to come from the producers' clocks.
-    fn estimate_clock_change(&mut self, delay: Duration, now: Instant) -> Duration {
+    fn estimate_clock_change(&mut self, delay: Duration, now: BootTime) -> Duration {
         if delay > self.previous_delay + STEADY_TOLERANCE {
             self.step_delay += delay - self.previous_delay;
             self.step_window = None;
@@ -134,9 +136,9 @@ mod tests {
         arrivals: impl IntoIterator<Item = (u64, u64)>,
         get_max_delay_ms: impl Fn(u64) -> Option<u64>,
     ) -> u128 {
-        let (start, mut estimator) = (Instant::now(), ArrivalEstimator::default());
+        let mut estimator = ArrivalEstimator::default();
         let ages = arrivals.into_iter().map(|(slot, time_ms)| {
-            let now = start + Duration::from_millis(time_ms);
+            let now = Duration::from_millis(time_ms);
             estimator.max_delay = get_max_delay_ms(slot).map(Duration::from_millis);
             now - estimator.estimate_due_time(slot, now)
         });
