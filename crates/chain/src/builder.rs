@@ -9,7 +9,7 @@ use meterchain_metering::{
     AbandonReason, InputSource, Interruption, Recorder, RecorderConfig, RunCost, RunKind,
     SharedDrawPrefix, TrialLimit, Watchdog,
 };
-use meterchain_platform::{Clocks, DelayKind, DiskPolicy, report_delay};
+use meterchain_platform::{Clocks, DiskPolicy};
 use meterchain_types::{
     Account, Block, BlockContext, BlockEntry, ErrorCode, LocalFault, Name, Outcome, ResourceCost,
     SeedProof, SignedTransaction, TransactionId,
@@ -40,6 +40,9 @@ const LIGHT_ACTION_FUEL: u64 = 60_000;
 /// The fuel of the latest heavy call in this block, by contract and action.
 type HeavyActions = rpds::RedBlackTreeMapSync<(Name, Name), u64>;
 
+/// See [`BlockBuilder::cancel_runs_when`].
+type ViewCheck = Arc<dyn Fn() -> bool + Send + Sync>;
+
 fn estimate_fuel(heavy_actions: &HeavyActions, transaction: &SignedTransaction) -> u64 {
     let fuel = heavy_actions.get(&(transaction.contract, transaction.action));
     fuel.copied().unwrap_or(LIGHT_ACTION_FUEL)
@@ -51,6 +54,8 @@ struct RecordedBatch {
     draw_prefixes: Arc<[SharedDrawPrefix]>,
     config: RecorderConfig,
     trial: TrialLimit,
+    slow_contracts: Arc<BTreeSet<Name>>,
+    is_view_nullified: ViewCheck,
     heavy_actions: HeavyActions,
     native_code_transaction_ids: Arc<BTreeSet<TransactionId>>,
     checked_abis: CheckedAbis,
@@ -113,19 +118,20 @@ impl Batch for RecordedBatch {
         })?;
         let mut source = Recorder::new(&self.config, transaction.id(), transaction.max_cpu_us);
         let mut trial = self.trial;
+        trial.assumes_slowest_code |= self.slow_contracts.contains(&transaction.contract);
         if self.kind != RunKind::Dry && source.share_prefix(&self.draw_prefixes[index]) {
             for limit_us in [&mut trial.elapsed_us, &mut trial.draw_elapsed_us] {
                 *limit_us = limit_us.saturating_add(REPETITION_MARGIN_US);
             }
         }
         let mut watchdog = Watchdog::new(is_cancelled);
-        watchdog.set_kind(self.kind);
+        watchdog.set_kind(self.kind, &*self.is_view_nullified);
         let has_other_producers = environment.epoch.producers.len() > 1;
         if has_other_producers && !self.native_code_transaction_ids.contains(&transaction.id()) {
             watchdog.require_shared_code();
         }
-        let (rules, parameters) = (environment.rules, &environment.epoch.parameters);
-        watchdog.start_timer(&*self.config.get_clocks().cpu, rules, parameters, trial);
+        let parameters = &environment.epoch.parameters;
+        watchdog.start_timer(&*self.config.get_clocks().cpu, parameters, trial);
         let mut source = watchdog.supervise_source(source);
         let check_ns =
             (self.checked_abis).estimate_check_ns(state, transaction, environment.slot)?;
@@ -208,12 +214,13 @@ pub struct BlockBuilder {
     /// Secret until the seal, so that nobody who watches the entries can predict a draw.
     seed_proof: SeedProof,
     recorder_config: RecorderConfig,
+    slow_contracts: Arc<BTreeSet<Name>>,
+    is_view_nullified: ViewCheck,
     heavy_actions: HeavyActions,
     /// The transactions that may use unshared native code; see [`crate::stopped_runs`].
     native_code_transaction_ids: Arc<BTreeSet<TransactionId>>,
     checked_abis: CheckedAbis,
     entries: Vec<BlockEntry>,
-    has_draw: bool,
     is_full: bool,
 }
 
@@ -255,9 +262,21 @@ impl BlockBuilder {
             recorder_config,
             heavy_actions: HeavyActions::default(),
             entries: Vec::with_capacity(parent.history.latest_id_count),
-            has_draw: false,
+            slow_contracts: Arc::default(),
+            is_view_nullified: Arc::new(|| false),
             is_full: false,
         })
+    }
+
+    /// Ends the current run and fills the block once `is_view_nullified` returns true. That cancels a
+    /// draw, so it must be true only if the block can never be proposed. Each checkpoint polls it.
+    pub fn cancel_runs_when(&mut self, is_view_nullified: ViewCheck) {
+        self.is_view_nullified = is_view_nullified;
+    }
+
+    /// Sets [`TrialLimit::assumes_slowest_code`] for the following calls of `contracts`.
+    pub fn set_slow_contracts(&mut self, contracts: BTreeSet<Name>) {
+        self.slow_contracts = Arc::new(contracts);
     }
 
     /// Returns whether this block or its branch holds the transaction `id`.
@@ -334,6 +353,8 @@ impl BlockBuilder {
             draw_prefixes: transactions.iter().map(|_| Default::default()).collect(),
             config: self.recorder_config.clone(),
             trial,
+            slow_contracts: Arc::clone(&self.slow_contracts),
+            is_view_nullified: Arc::clone(&self.is_view_nullified),
             heavy_actions: self.heavy_actions.clone(),
             native_code_transaction_ids: Arc::clone(&self.native_code_transaction_ids),
             checked_abis: self.checked_abis.clone(),
@@ -363,18 +384,9 @@ impl BlockBuilder {
                 });
                 continue;
             }
-            // Losing the view during this run would cancel the block's earlier draws.
-            let needs_extension = trial.has_cpu_limit && self.has_draw;
-            let poll_run = || {
-                if needs_extension {
-                    report_delay(DelayKind::LongRun);
-                }
-                false
-            };
-            poll_run();
-            match executor.execute_transaction(index, &poll_run) {
+            match executor.execute_transaction(index, &|| false) {
                 Ok(Attempt { result, cost }) => {
-                    self.has_draw |= cost.has_drawn;
+                    self.is_full = matches!(result, Err(AbandonReason::Cancelled));
                     let error_code =
                         (result.as_ref().ok()).and_then(|output| output.receipt.error_code);
                     let status = match result {

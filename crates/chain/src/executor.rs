@@ -89,10 +89,7 @@ impl<B: Batch> Executor<B> {
                     attempt = batch.check_and_run(index, block, &mut state, is_cancelled)?;
                     attempt.cost.elapsed_ns =
                         attempt.cost.elapsed_ns.saturating_add(stalled.elapsed_ns);
-                    attempt.cost.waited_ns =
-                        attempt.cost.waited_ns.saturating_add(stalled.waited_ns);
-                    attempt.cost.longest_wait_ns =
-                        attempt.cost.longest_wait_ns.max(stalled.longest_wait_ns);
+                    attempt.cost.draw_ns = attempt.cost.draw_ns.saturating_add(stalled.draw_ns);
                 }
                 attempt
             }

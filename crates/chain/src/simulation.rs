@@ -200,12 +200,7 @@ impl Chain {
         let execute = |signed: &SignedTransaction, available_us| {
             let source = Recorder::new(&config, signed.id(), signed.max_cpu_us);
             let mut watchdog = Watchdog::new(is_cancelled);
-            watchdog.start_timer(
-                &*config.get_clocks().cpu,
-                rules,
-                parameters,
-                TrialLimit::NONE,
-            );
+            watchdog.start_timer(&*config.get_clocks().cpu, parameters, TrialLimit::NONE);
             let result = execute_with_allowance(
                 &environment,
                 &head.state,

@@ -18,6 +18,7 @@ mod random;
 mod recorder;
 mod replayer;
 mod source;
+mod time_limit;
 mod watchdog;
 pub mod window;
 
@@ -27,7 +28,5 @@ pub use random::{compute_resume_gap, compute_seed_input, derive_draw, find_wrong
 pub use recorder::{Recorder, RecorderConfig, compute_max_run_us};
 pub use replayer::{InvalidReceipt, Replayer};
 pub use source::{Checkpoint, CheckpointKind, InputSource, MeterValue, TimeRange, TimeStop};
-pub use watchdog::{
-    AbandonReason, HARD_TIMEOUT_MARGIN_US, Interruption, MAX_DRAW_OVERRUN_US, MAX_DRAW_WAIT_US,
-    MIN_REPORTED_DRAW_US, RunCost, RunKind, SupervisedSource, TrialLimit, Watchdog,
-};
+pub use time_limit::{TrialLimit, compute_draw_allowance_ns};
+pub use watchdog::{AbandonReason, Interruption, RunCost, RunKind, SupervisedSource, Watchdog};

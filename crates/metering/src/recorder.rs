@@ -6,9 +6,7 @@ use meterchain_platform::{Clocks, NodeEvent, emit_event};
 use meterchain_types::{Hash, Input, Parameters, SLOT_DURATION_US, TransactionId};
 
 use crate::draw_prefix::{DrawPrefix, SharedDrawPrefix};
-use crate::{
-    Checkpoint, CheckpointKind, InputSource, MeterValue, TimeRange, TimeStop, derive_draw,
-};
+use crate::{Checkpoint, CheckpointKind, InputSource, MeterValue, TimeRange, derive_draw};
 
 /// A run is too slow once its CPU time is this many times the band's ceiling,
 const SLOW_CEILING_FACTOR: u64 = 4;
@@ -16,11 +14,6 @@ const SLOW_CEILING_FACTOR: u64 = 4;
 const MIN_SLOW_CPU_US: u64 = 20_000;
 /// A run with less fuel is not too slow, whatever the CPU clock says.
 const MIN_SLOW_FUEL: u64 = 2_000_000;
-
-/// Returns the CPU time that a run may take for fuel whose highest bill is `ceiling_us`.
-pub(crate) fn compute_slow_us(ceiling_us: u64) -> u64 {
-    ceiling_us.saturating_mul(SLOW_CEILING_FACTOR)
-}
 
 /// Returns the time by which every run that keeps to the fuel band has ended, with a margin. It is
 /// at least half a slot, which an ordinary run survives on a busy machine.
@@ -90,11 +83,10 @@ pub struct Recorder<'a> {
     measured_ns: u64,
     /// The latest sample of the CPU clock, while the meter is running.
     previous_sample_ns: Option<u64>,
-    /// The CPU time at the first unprotected checkpoint after a draw.
-    unprotected_draw_start_us: Option<u64>,
+    /// The CPU time at the first stoppable checkpoint after a draw.
+    stoppable_start_us: Option<u64>,
     /// See [`InputSource::renew_reservation`].
     renewed_fuel: Option<u64>,
-    resource_us: u64,
     checkpoint_count: u32,
     shared_prefix: Option<&'a SharedDrawPrefix>,
     /// That of an earlier run, until this one draws or has another sequence of inputs.
@@ -112,9 +104,8 @@ impl<'a> Recorder<'a> {
             draw_count: 0,
             measured_ns: 0,
             previous_sample_ns: None,
-            unprotected_draw_start_us: None,
+            stoppable_start_us: None,
             renewed_fuel: None,
-            resource_us: 0,
             checkpoint_count: 0,
             shared_prefix: None,
             earlier_prefix: None,
@@ -141,16 +132,12 @@ impl<'a> Recorder<'a> {
     /// Judges by CPU time, so that a producer that is paused or preempted fails nobody.
     fn is_too_slow(&mut self, checkpoint: Checkpoint) -> bool {
         let measured_us = self.measured_ns / 1_000;
-        // The time before a draw can be that of the player's callee, so it must not end the run.
-        // After it, one outcome can read more cold or deep keys than another.
-        let (start_us, resource_us) = match self.draw_count {
-            0 => (0, 0),
-            _ => (
-                *self.unprotected_draw_start_us.get_or_insert(measured_us),
-                self.resource_us,
-            ),
+        // The time before a draw, or within its reservation, must not end what follows.
+        let start_us = match self.draw_count {
+            0 => 0,
+            _ => *self.stoppable_start_us.get_or_insert(measured_us),
         };
-        let slow_us = compute_slow_us(checkpoint.ceiling_us.saturating_add(resource_us))
+        let slow_us = (checkpoint.ceiling_us.saturating_mul(SLOW_CEILING_FACTOR))
             .clamp(MIN_SLOW_CPU_US, self.config.max_run_us);
         measured_us.saturating_sub(start_us) > slow_us
     }
@@ -182,12 +169,11 @@ impl InputSource for Recorder<'_> {
             fuel,
             floor_us,
             ceiling_us,
-            time_stop,
             ..
         } = checkpoint;
         let can_exceed = ceiling_us > self.max_cpu_us;
         // The clock is a system call, so it is skipped where no measurement could change the result.
-        let can_time_out = time_stop != TimeStop::Forbidden && fuel > MIN_SLOW_FUEL;
+        let can_time_out = checkpoint.is_stoppable() && fuel > MIN_SLOW_FUEL;
         let is_running = self.previous_sample_ns.is_some();
         if is_running && (can_exceed || can_time_out || kind != CheckpointKind::Interval) {
             self.sample_cpu_clock();
@@ -220,10 +206,6 @@ impl InputSource for Recorder<'_> {
             self.inputs.push(Input::Cpu(meter_us));
         }
         Ok(MeterValue::Within(meter_us))
-    }
-
-    fn record_resource_charge(&mut self, charge_us: u64) {
-        self.resource_us = charge_us;
     }
 
     fn renew_reservation(&mut self, total_fuel: u64) {

@@ -47,6 +47,15 @@ pub struct Checkpoint {
     pub is_reserved: bool,
     /// Whether the run can end as `time_exceeded`.
     pub time_stop: TimeStop,
+    /// Whether the action has drawn and is within its reservation, so that a stop would cancel the draw.
+    pub protects_draw: bool,
+}
+
+impl Checkpoint {
+    /// Returns whether an honest producer may end the run here as `time_exceeded`.
+    pub fn is_stoppable(&self) -> bool {
+        self.time_stop != TimeStop::Forbidden && !self.protects_draw
+    }
 }
 
 /// Whether, and on what ground, a producer may end a run as `time_exceeded`.
@@ -96,9 +105,6 @@ pub trait InputSource {
     /// it has ended. Every protocol version reports them, whether or not it prices them.
     fn add_deferred_work(&mut self, _estimated_ns: u64) {}
 
-    /// Learns the resource charge so far, which prices work that fuel does not count.
-    fn record_resource_charge(&mut self, _charge_us: u64) {}
-
     /// Learns that loading code can take up to `estimated_ns` between two later checkpoints.
     fn expect_load(&mut self, _estimated_ns: u64) {}
 
@@ -115,8 +121,8 @@ pub trait InputSource {
         Ok(())
     }
 
-    /// Precedes each call after a draw.
-    fn begin_deferred_call(&mut self) -> Result<(), Self::Error> {
+    /// Precedes each call after a draw. If it `is_stoppable`, ending it leaves the draw standing.
+    fn begin_deferred_call(&mut self, _is_stoppable: bool) -> Result<(), Self::Error> {
         Ok(())
     }
 

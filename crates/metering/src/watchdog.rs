@@ -1,78 +1,15 @@
-//! Measures a run, and keeps a producer's run within the time that its block can spare.
-//!
-//! Fuel does not bound real time: a cache miss or a disk read costs many times its price. Before its
-//! first draw, a run can be *abandoned*, which leaves no receipt and no effect. Abandoning it later
-//! would give it a second draw, so a run draws only if its allowance fits, and it then ends with a
-//! receipt. These decisions are local and never yield a verdict, so clocks may reach them.
+//! Measures a run, cancels it when nobody needs it, and applies a producer's [`TrialLimit`].
 
-use meterchain_platform::{CpuClock, DelayKind, DiskPolicy, replace_disk_policy, report_delay};
-use meterchain_types::{Input, Parameters, Rules};
+use meterchain_platform::{CpuClock, DiskPolicy, replace_disk_policy};
+use meterchain_types::{Input, Parameters};
 
-use crate::recorder::compute_slow_us;
-use crate::{
-    Checkpoint, CheckpointKind, FuelBand, InputSource, MeterValue, TimeStop, compute_max_run_us,
-};
+use crate::time_limit::TimeLimit;
+use crate::{Checkpoint, CheckpointKind, InputSource, MeterValue, TrialLimit};
 
-/// The part of every draw's allowance that is meant for disk reads and for loading code.
-const BASE_DRAW_ALLOWANCE_US: u64 = 32_000;
-/// The speed of the slowest code that the rules protect: dependent loads in a small memory.
-const PROTECTED_FUEL_PER_US: u64 = 250;
-/// The speed that is assumed for code that awaits the compiler.
-const INTERPRETED_FUEL_PER_US: u64 = 125;
-/// A run that has drawn and taken longer is not cancelled, since its block has no time for a second.
+/// A run that has drawn and taken longer is not restarted, since its block has no time for a second.
 const MAX_REPEATED_NS: u64 = 16_000_000;
-/// A run that has drawn and taken longer reports a delay, so that its view can be extended.
-pub const MIN_REPORTED_DRAW_US: u64 = 16_000;
-/// With [`TrialLimit::has_cpu_limit`], a run with such a reservation reports it from its draw on, because
-/// the limit can stop the process for longer than its voters wait before the run has used that time.
-const LARGE_RESERVATION_FUEL: u64 = 100_000_000;
-/// Otherwise it reports after this time, because an extension also delays the skip of a failed leader.
-const MIN_REPORTED_LARGE_DRAW_US: u64 = 4_000;
-/// A shorter run has no [`RunCost::stopped_ns`].
-const MIN_STOP_MEASUREMENT_US: u64 = 2_000;
-/// A run that the rules forbid to end with a receipt is abandoned this long after its limit.
-pub const HARD_TIMEOUT_MARGIN_US: u64 = 64_000;
-/// The resources that a run uses after its draw raise its limit by up to this much.
-pub const MAX_DRAW_OVERRUN_US: u64 = 128_000;
-/// One outcome of a draw can read more rows than another, so this much waiting for the disk after
-/// a draw counts against no limit.
-pub const MAX_DRAW_WAIT_US: u64 = 1_500_000;
-/// Many reads fit between two checkpoints. A run that has waited this long is abandoned even after
-/// its draw, because it would otherwise cost the view, and so cancel all draws of its block.
-const LAST_RESORT_WAIT_US: u64 = 3_000_000;
-/// Beyond [`MAX_DRAW_OVERRUN_US`], only this many state accesses can wait in that way, which keeps a
-/// contract from delaying a block for seconds on a healthy disk.
-const MAX_DRAW_WAIT_COUNT: u32 = 512;
 
-/// What one run may use. Times are those of [`CpuClock::work_ns`], plus the deferred work.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct TrialLimit {
-    /// The highest fuel before the first draw, used or reserved.
-    pub fuel: u64,
-    /// The longest time before the first draw. A run that passes [`compute_max_run_us`] instead ends
-    /// as `time_exceeded`, where the rules permit that.
-    pub elapsed_us: u64,
-    /// The longest total time of a run that draws.
-    pub draw_elapsed_us: u64,
-    /// Whether the run may wait for the disk before its first draw.
-    pub may_wait_for_disk: bool,
-    /// Whether a CPU limit is expected to stop the process during the run. The run then reports a
-    /// delay from its start if its block has a draw, whose outcome can decide how long it takes.
-    pub has_cpu_limit: bool,
-}
-
-impl TrialLimit {
-    /// The limit under which every valid transaction can finish.
-    pub const NONE: Self = Self {
-        fuel: u64::MAX,
-        elapsed_us: u64::MAX,
-        draw_elapsed_us: u64::MAX,
-        may_wait_for_disk: true,
-        has_cpu_limit: false,
-    };
-}
-
-/// Why a run was abandoned.
+/// Why a run was abandoned. Only the first can follow a draw.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AbandonReason {
     /// Nobody needs the result any more.
@@ -84,8 +21,7 @@ pub enum AbandonReason {
     TrialTime,
     /// The run needed a page that is on disk. The read has been started.
     PageMiss,
-    /// The run is too slow for any block, and could not be ended with a receipt. Only under rules
-    /// that protect some fuel, or after seconds of waiting for the disk, can this follow a draw.
+    /// The run is too slow for any block, and could not be ended with a receipt.
     RealTimeStop,
     /// The run was about to draw after its callees had nearly used up a limit. Under rules that do
     /// not isolate draws, the rest of that limit can suffice for a win and not for a loss.
@@ -105,15 +41,15 @@ pub struct RunCost {
     pub deferred_ns: u64,
     /// The part of `elapsed_ns` in which the run waited for the disk.
     pub waited_ns: u64,
-    /// The most of it between two checks, such as in one state access.
-    pub longest_wait_ns: u64,
-    /// The real time beyond `elapsed_ns` for which a CPU limit or other threads stopped the run. It is
-    /// measured only at the end of a run of over 2 ms.
-    pub stopped_ns: u64,
     /// The disk reads that a run with a [`AbandonReason::PageMiss`] has started.
     pub started_read_count: u64,
-    /// Whether a run with limits has drawn.
+    /// Whether the run has drawn. A dry run's draws do not count.
     pub has_drawn: bool,
+    /// The rest of the reservation at the first draw.
+    pub draw_fuel: u64,
+    /// The part of `elapsed_ns` from that draw on, without the calls that a producer can end. It omits
+    /// the longest wait for the disk, because one read that hangs says nothing about the contract.
+    pub draw_ns: u64,
 }
 
 /// Which of a leader's runs of one transaction this is.
@@ -130,144 +66,28 @@ pub enum RunKind {
     Dry,
 }
 
-/// The limits of a producer's run, and the state that they need.
-struct Limits {
-    trial: TrialLimit,
-    band: FuelBand,
-    max_run_us: u64,
-    /// The most fuel of a reservation that the rules forbid to end as `time_exceeded`.
-    protected_fuel: u64,
-    /// Whether the latest interval checkpoint permitted `time_exceeded`.
-    is_stoppable: bool,
-    is_meter_paused: bool,
-    /// [`RunCost::elapsed_ns`] without the deferred work, at the latest check.
-    checked_ns: u64,
-    /// The time with a paused meter, which goes to code that is not loaded or not compiled.
-    paused_ns: u64,
-    /// The longest interval between two checks after the draw, with a running meter and without
-    /// an exempt wait.
-    longest_stall_ns: u64,
-    /// [`RunCost::waited_ns`] at the latest check.
+/// Measures [`RunCost::draw_ns`].
+#[derive(Clone, Copy)]
+struct DrawStopwatch {
+    start_ns: u64,
+    end_ns: Option<u64>,
+    /// [`CpuClock::waited_ns`] at the latest check.
     waited_ns: u64,
-    /// The intervals after the draw that are exempt because they waited for the disk.
-    draw_wait_ns: u64,
-    draw_wait_count: u32,
-    /// The resource charge, and the part of it that the action has added after its draw.
-    resource_us: u64,
-    draw_resource_us: u64,
-    /// Whether the action has returned, so that the player's code can be running.
-    is_in_deferred_calls: bool,
-    /// The time that loading code can take without a checkpoint: before the draw for the game's own
-    /// code, and afterwards for that of its callees.
-    expected_load_ns: u64,
-}
-
-impl Limits {
-    /// Returns the time that a draw needs for the rest of its reservation.
-    fn compute_draw_allowance_us(&self, cost: RunCost) -> u64 {
-        let fuel = cost.reserved_fuel.saturating_sub(cost.fuel);
-        let protected_fuel =
-            (cost.reserved_fuel.min(self.protected_fuel)).saturating_sub(cost.fuel);
-        let interpreted_fuel = if self.is_meter_paused { fuel } else { 0 };
-        compute_slow_us(self.band.compute_ceiling_us(fuel))
-            .max(protected_fuel / PROTECTED_FUEL_PER_US)
-            .max(interpreted_fuel / INTERPRETED_FUEL_PER_US)
-            .saturating_add(BASE_DRAW_ALLOWANCE_US)
-            .saturating_add(self.expected_load_ns / 1_000)
-            .min(self.max_run_us)
-    }
-
-    /// Returns whether no run has the time to interpret the rest of the reservation.
-    fn needs_native_code(&self, cost: RunCost) -> bool {
-        let fuel = cost.reserved_fuel.saturating_sub(cost.fuel);
-        self.is_meter_paused && fuel / INTERPRETED_FUEL_PER_US > self.max_run_us
-    }
-
-    fn record_time(&mut self, cost: RunCost) {
-        let has_waited = cost.waited_ns > std::mem::replace(&mut self.waited_ns, cost.waited_ns);
-        let run_ns = cost.elapsed_ns.saturating_sub(cost.deferred_ns);
-        let interval_ns = run_ns.saturating_sub(std::mem::replace(&mut self.checked_ns, run_ns));
-        if cost.has_drawn && has_waited && self.is_next_wait_exempt() {
-            self.draw_wait_ns = self.draw_wait_ns.saturating_add(interval_ns);
-            self.draw_wait_count = self.draw_wait_count.saturating_add(1);
-        } else if self.is_meter_paused {
-            self.paused_ns = self.paused_ns.saturating_add(interval_ns);
-        } else if cost.has_drawn {
-            self.longest_stall_ns = self.longest_stall_ns.max(interval_ns);
-        }
-    }
-
-    /// Under rules that protect no fuel, ending a call after a draw leaves the draw standing.
-    fn can_stop_cancel_draw(&self) -> bool {
-        !self.is_in_deferred_calls || self.protected_fuel > 0
-    }
-
-    fn is_next_wait_exempt(&self) -> bool {
-        let max_wait_us = match self.draw_wait_count < MAX_DRAW_WAIT_COUNT {
-            true => MAX_DRAW_WAIT_US,
-            false => MAX_DRAW_OVERRUN_US,
-        };
-        self.can_stop_cancel_draw() && self.draw_wait_ns / 1_000 < max_wait_us
-    }
-
-    /// Returns whether the run must end as `time_exceeded` at the next checkpoint that permits it.
-    fn check_cost(&self, cost: RunCost) -> Result<bool, AbandonReason> {
-        // One stall, such as a page fault, must not cancel a draw.
-        let exempt_ns = self.longest_stall_ns.saturating_add(self.draw_wait_ns);
-        let elapsed_us = cost.elapsed_ns.saturating_sub(exempt_ns) / 1_000;
-        if cost.has_drawn {
-            // Loading a page takes CPU time too, and the reservation covers only fuel.
-            let extra_us = compute_slow_us(self.draw_resource_us).min(MAX_DRAW_OVERRUN_US);
-            // A view's timeouts also count the time for which a CPU limit stops this thread.
-            if elapsed_us > MIN_REPORTED_DRAW_US
-                || cost.reserved_fuel >= LARGE_RESERVATION_FUEL
-                    && (self.trial.has_cpu_limit || elapsed_us > MIN_REPORTED_LARGE_DRAW_US)
-                || extra_us > 0 && elapsed_us > self.trial.draw_elapsed_us
-            {
-                report_delay(DelayKind::LongRun);
-            }
-            let limit_us = self.trial.draw_elapsed_us.saturating_add(extra_us);
-            let is_last_resort = self.protected_fuel > 0
-                && !self.is_stoppable
-                && elapsed_us > limit_us.saturating_add(HARD_TIMEOUT_MARGIN_US);
-            return match is_last_resort || cost.waited_ns / 1_000 > LAST_RESORT_WAIT_US {
-                true => Err(AbandonReason::RealTimeStop),
-                false => Ok(elapsed_us.saturating_add(self.expected_load_ns / 1_000) > limit_us),
-            };
-        }
-        if cost.fuel.max(cost.reserved_fuel) > self.trial.fuel {
-            return Err(AbandonReason::TrialFuel);
-        }
-        if elapsed_us <= self.max_run_us {
-            return match elapsed_us > self.trial.elapsed_us {
-                true => Err(AbandonReason::TrialTime),
-                false => Ok(false),
-            };
-        }
-        // A sender is not failed for this node's delay in loading or compiling.
-        let is_code_missing = self.paused_ns > cost.elapsed_ns / 2;
-        let is_overdue = elapsed_us > self.max_run_us.saturating_add(HARD_TIMEOUT_MARGIN_US);
-        match self.is_stoppable && !is_code_missing && !is_overdue {
-            true => Ok(true),
-            false => Err(AbandonReason::RealTimeStop),
-        }
-    }
+    longest_wait_ns: u64,
 }
 
 /// Decides whether one run goes on, and measures it.
 pub struct Watchdog<'a> {
     is_cancelled: &'a dyn Fn() -> bool,
+    /// The kind of a leader's run, and whether its view is nullified.
+    leader: Option<(RunKind, &'a dyn Fn() -> bool)>,
     /// The clock, and its reading at the start.
     stopwatch: Option<(&'a dyn CpuClock, u64)>,
     /// [`CpuClock::waited_ns`] at the start.
     start_waited_ns: u64,
-    /// [`CpuClock::monotonic_ns`] at the start.
-    start_monotonic_ns: u64,
-    /// [`RunCost::waited_ns`] at the latest check, with or without limits.
-    checked_waited_ns: u64,
-    limits: Option<Limits>,
+    draw_stopwatch: Option<DrawStopwatch>,
+    limit: Option<TimeLimit>,
     cost: RunCost,
-    kind: Option<RunKind>,
     requires_shared_code: bool,
 }
 
@@ -276,20 +96,18 @@ impl<'a> Watchdog<'a> {
     pub fn new(is_cancelled: &'a dyn Fn() -> bool) -> Self {
         Self {
             is_cancelled,
+            leader: None,
             stopwatch: None,
             start_waited_ns: 0,
-            start_monotonic_ns: 0,
-            checked_waited_ns: 0,
-            limits: None,
+            draw_stopwatch: None,
+            limit: None,
             cost: RunCost::default(),
-            kind: None,
             requires_shared_code: false,
         }
     }
 
     /// Starts measuring the run, without limiting it.
     pub fn start_stopwatch(&mut self, clock: &'a dyn CpuClock) {
-        self.start_monotonic_ns = clock.monotonic_ns();
         self.stopwatch = Some((clock, clock.work_ns()));
         self.start_waited_ns = clock.waited_ns();
     }
@@ -298,39 +116,21 @@ impl<'a> Watchdog<'a> {
     pub fn start_timer(
         &mut self,
         clock: &'a dyn CpuClock,
-        rules: &Rules,
         parameters: &Parameters,
-        mut trial: TrialLimit,
+        trial: TrialLimit,
     ) {
-        let max_run_us = compute_max_run_us(parameters);
-        let max_draw_us = max_run_us.saturating_add(BASE_DRAW_ALLOWANCE_US);
-        trial.draw_elapsed_us = trial.draw_elapsed_us.min(max_draw_us);
-        let time_rules = rules.engine.time;
-        self.limits = Some(Limits {
-            trial,
-            band: FuelBand::new(parameters),
-            max_run_us,
-            protected_fuel: time_rules.map_or(u64::MAX, |rules| rules.small_memory.reserved),
-            is_stoppable: false,
-            is_meter_paused: false,
-            checked_ns: 0,
-            paused_ns: 0,
-            longest_stall_ns: 0,
-            waited_ns: 0,
-            draw_wait_ns: 0,
-            draw_wait_count: 0,
-            resource_us: 0,
-            draw_resource_us: 0,
-            is_in_deferred_calls: false,
-            expected_load_ns: 0,
-        });
+        self.limit = Some(TimeLimit::new(trial, parameters));
         self.start_stopwatch(clock);
     }
 
-    /// Declares the run to be a leader's, of `kind`.
-    pub fn set_kind(&mut self, kind: RunKind) {
-        self.kind = Some(kind);
+    /// Declares the run to be a leader's, of `kind`. It ends at any point once `is_view_nullified`.
+    pub fn set_kind(&mut self, kind: RunKind, is_view_nullified: &'a dyn Fn() -> bool) {
+        self.leader = Some((kind, is_view_nullified));
         self.cost.has_drawn = kind == RunKind::Repeated;
+    }
+
+    fn get_kind(&self) -> Option<RunKind> {
+        self.leader.map(|(kind, _)| kind)
     }
 
     /// Makes the run interpret native code that other producers may not have, as they would.
@@ -348,89 +148,104 @@ impl<'a> Watchdog<'a> {
 
     /// Returns the cost of the run, which has ended.
     pub fn measure_cost(&self) -> RunCost {
-        let mut cost = self.measure_work();
-        let run_ns = cost.elapsed_ns.saturating_sub(cost.deferred_ns);
-        if let Some((clock, _)) = self.stopwatch
-            && run_ns / 1_000 > MIN_STOP_MEASUREMENT_US
-        {
-            let real_ns = clock.monotonic_ns().saturating_sub(self.start_monotonic_ns);
-            cost.stopped_ns = real_ns.saturating_sub(run_ns);
-        }
-        cost
-    }
-
-    /// Returns the cost of the run so far, without [`RunCost::stopped_ns`].
-    fn measure_work(&self) -> RunCost {
-        let (run_ns, waited_ns) = (self.stopwatch).map_or((0, 0), |(clock, start_ns)| {
-            (
-                clock.work_ns().saturating_sub(start_ns),
-                clock.waited_ns().saturating_sub(self.start_waited_ns),
-            )
+        let elapsed_ns = self.measure_elapsed_ns();
+        let draw_ns = self.draw_stopwatch.map_or(0, |draw| {
+            let exempt_ns = draw.start_ns.saturating_add(draw.longest_wait_ns);
+            draw.end_ns.unwrap_or(elapsed_ns).saturating_sub(exempt_ns)
         });
+        let waited_ns = self.stopwatch.map_or(0, |(clock, _)| clock.waited_ns());
         RunCost {
-            waited_ns,
-            longest_wait_ns: self.find_longest_wait_ns(waited_ns),
-            elapsed_ns: run_ns.saturating_add(self.cost.deferred_ns),
+            elapsed_ns,
+            waited_ns: waited_ns.saturating_sub(self.start_waited_ns),
+            draw_ns,
             ..self.cost
         }
     }
 
-    fn find_longest_wait_ns(&self, waited_ns: u64) -> u64 {
-        (self.cost.longest_wait_ns).max(waited_ns.saturating_sub(self.checked_waited_ns))
+    fn measure_elapsed_ns(&self) -> u64 {
+        (self.stopwatch)
+            .map_or(0, |(clock, start_ns)| {
+                clock.work_ns().saturating_sub(start_ns)
+            })
+            .saturating_add(self.cost.deferred_ns)
     }
 
-    fn record_wait(&mut self) {
-        if let Some((clock, _)) = self.stopwatch {
-            let waited_ns = clock.waited_ns().saturating_sub(self.start_waited_ns);
-            self.cost.longest_wait_ns = self.find_longest_wait_ns(waited_ns);
-            self.checked_waited_ns = waited_ns;
+    /// Brings the measurements up to date. A replay does not read [`CpuClock::work_ns`] here.
+    fn record_interval(&mut self) {
+        if self.limit.is_some() {
+            self.update_elapsed_time();
+        }
+        if let (Some((clock, _)), Some(draw @ DrawStopwatch { end_ns: None, .. })) =
+            (self.stopwatch, &mut self.draw_stopwatch)
+        {
+            let previous_ns = std::mem::replace(&mut draw.waited_ns, clock.waited_ns());
+            let wait_ns = draw.waited_ns.saturating_sub(previous_ns);
+            draw.longest_wait_ns = draw.longest_wait_ns.max(wait_ns);
         }
     }
 
-    /// Brings `cost` and the times in `limits` up to date, and returns the latter.
-    fn update_limits(&mut self) -> Option<&mut Limits> {
-        self.limits.as_ref()?;
-        self.cost = self.measure_work();
-        let limits = self.limits.as_mut()?;
-        limits.record_time(self.cost);
-        Some(limits)
+    fn update_elapsed_time(&mut self) {
+        let elapsed_ns = self.measure_elapsed_ns();
+        let previous_ns = std::mem::replace(&mut self.cost.elapsed_ns, elapsed_ns);
+        if let Some(limit) = &mut self.limit {
+            limit.record_interval(elapsed_ns.saturating_sub(previous_ns), self.cost.has_drawn);
+        }
     }
 
-    /// See [`Limits::check_cost`].
-    fn check_limits(&mut self) -> Result<bool, AbandonReason> {
-        self.record_wait();
-        let is_too_late =
-            self.kind.is_some() && self.cost.has_drawn && self.cost.elapsed_ns > MAX_REPEATED_NS;
-        if !is_too_late && (self.is_cancelled)() {
+    /// See [`TimeLimit::check_cost`].
+    fn check_limit(&mut self) -> Result<bool, AbandonReason> {
+        let is_cancelled = match self.leader {
+            Some((_, is_view_nullified)) => {
+                let is_repeatable = !self.cost.has_drawn || self.cost.elapsed_ns <= MAX_REPEATED_NS;
+                is_view_nullified() || is_repeatable && (self.is_cancelled)()
+            }
+            None => (self.is_cancelled)(),
+        };
+        if is_cancelled {
             return Err(AbandonReason::Cancelled);
         }
-        self.update_limits();
-        (self.limits.as_ref()).map_or(Ok(false), |limits| limits.check_cost(self.cost))
+        self.record_interval();
+        (self.limit.as_ref()).map_or(Ok(false), |limit| limit.check_cost(self.cost))
     }
 
-    /// The last point at which the run is abandoned under all rules.
+    /// Precedes each draw. The first one is the last point at which a limit abandons the run.
     fn permit_draw(&mut self) -> Result<(), AbandonReason> {
-        if self.cost.has_drawn || self.limits.is_none() || self.kind == Some(RunKind::Dry) {
+        if self.draw_stopwatch.is_some() || self.get_kind() == Some(RunKind::Dry) {
             return Ok(());
         }
-        self.check_limits()?;
-        let (cost, Some(limits)) = (self.cost, &self.limits) else {
-            return Ok(());
-        };
-        if self.kind.is_some() && limits.needs_native_code(cost) {
-            return Err(AbandonReason::RealTimeStop);
+        let fuel = self.cost.reserved_fuel.saturating_sub(self.cost.fuel);
+        match self.limit.is_some() && !self.cost.has_drawn {
+            true => self.check_draw(fuel)?,
+            false => self.update_elapsed_time(),
         }
-        let end_us =
-            (cost.elapsed_ns / 1_000).saturating_add(limits.compute_draw_allowance_us(cost));
-        if end_us > limits.trial.draw_elapsed_us {
-            return Err(AbandonReason::TrialTime);
+        if let Some(limit) = &mut self.limit {
+            (limit.is_stoppable, limit.expected_load_ns) = (false, 0);
+        }
+        (self.cost.has_drawn, self.cost.draw_fuel) = (true, fuel);
+        self.draw_stopwatch = Some(DrawStopwatch {
+            start_ns: self.cost.elapsed_ns,
+            end_ns: None,
+            waited_ns: self.stopwatch.map_or(0, |(clock, _)| clock.waited_ns()),
+            longest_wait_ns: 0,
+        });
+        Ok(())
+    }
+
+    fn check_draw(&mut self, fuel: u64) -> Result<(), AbandonReason> {
+        self.check_limit()?;
+        if let Some(limit) = &self.limit {
+            if self.leader.is_some() && limit.needs_native_code(fuel) {
+                return Err(AbandonReason::RealTimeStop);
+            }
+            if !limit.admits_draw(self.cost.elapsed_ns, fuel) {
+                return Err(AbandonReason::TrialTime);
+            }
         }
         // Running other transactions before a second run would let them depend on the draw.
-        if replace_disk_policy(DiskPolicy::Wait) == DiskPolicy::Missed {
-            return Err(AbandonReason::PageMiss);
+        match replace_disk_policy(DiskPolicy::Wait) {
+            DiskPolicy::Missed => Err(AbandonReason::PageMiss),
+            DiskPolicy::Wait | DiskPolicy::Fail => Ok(()),
         }
-        self.cost.has_drawn = true;
-        Ok(())
     }
 }
 
@@ -453,29 +268,29 @@ impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
     type Error = Interruption<S::Error>;
 
     fn set_meter_running(&mut self, is_running: bool) {
-        let limits = self.watchdog.limits.as_ref();
-        if limits.is_some_and(|limits| limits.is_meter_paused == is_running)
-            && let Some(limits) = self.watchdog.update_limits()
-        {
-            limits.is_meter_paused = !is_running;
+        if (self.watchdog.limit.as_ref()).is_some_and(|limit| limit.is_meter_paused == is_running) {
+            self.watchdog.update_elapsed_time();
+        }
+        if let Some(limit) = &mut self.watchdog.limit {
+            limit.is_meter_paused = !is_running;
         }
         self.source.set_meter_running(is_running);
     }
 
     fn run_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<MeterValue, Self::Error> {
-        self.watchdog.cost.fuel = checkpoint.fuel;
-        let is_stoppable = checkpoint.time_stop != TimeStop::Forbidden;
-        if let (CheckpointKind::Interval, Some(limits)) =
-            (checkpoint.kind, &mut self.watchdog.limits)
-        {
-            limits.is_stoppable = is_stoppable;
+        let watchdog = &mut *self.watchdog;
+        watchdog.cost.fuel = checkpoint.fuel;
+        let is_repeating_prefix = watchdog.cost.has_drawn && watchdog.draw_stopwatch.is_none();
+        let is_stoppable = checkpoint.is_stoppable() && !is_repeating_prefix;
+        if let (CheckpointKind::Interval, Some(limit)) = (checkpoint.kind, &mut watchdog.limit) {
+            limit.is_stoppable = is_stoppable;
         }
         let value = (self.source.run_checkpoint(checkpoint)).map_err(Interruption::Input)?;
         // A run that ends here has a receipt, and keeping it costs nothing more.
         if checkpoint.kind == CheckpointKind::Exit || !matches!(value, MeterValue::Within(_)) {
             return Ok(value);
         }
-        match self.watchdog.check_limits() {
+        match watchdog.check_limit() {
             Ok(true) if is_stoppable => Ok(MeterValue::TimeExceeded),
             Ok(_) => Ok(value),
             Err(reason) => Err(Interruption::Abandoned(reason)),
@@ -490,7 +305,7 @@ impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
     }
 
     fn check_interruption(&mut self) -> Result<(), Self::Error> {
-        (self.watchdog.check_limits().map(drop)).map_err(Interruption::Abandoned)
+        (self.watchdog.check_limit().map(drop)).map_err(Interruption::Abandoned)
     }
 
     fn add_deferred_work(&mut self, estimated_ns: u64) {
@@ -498,20 +313,9 @@ impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
         *deferred_ns = deferred_ns.saturating_add(estimated_ns);
     }
 
-    fn record_resource_charge(&mut self, charge_us: u64) {
-        if let Some(limits) = &mut self.watchdog.limits {
-            let added_us =
-                charge_us.saturating_sub(std::mem::replace(&mut limits.resource_us, charge_us));
-            if self.watchdog.cost.has_drawn && limits.can_stop_cancel_draw() {
-                limits.draw_resource_us = limits.draw_resource_us.saturating_add(added_us);
-            }
-        }
-        self.source.record_resource_charge(charge_us);
-    }
-
     fn expect_load(&mut self, estimated_ns: u64) {
-        if let Some(limits) = &mut self.watchdog.limits {
-            limits.expected_load_ns = limits.expected_load_ns.saturating_add(estimated_ns);
+        if let Some(limit) = &mut self.watchdog.limit {
+            limit.expected_load_ns = limit.expected_load_ns.saturating_add(estimated_ns);
         }
     }
 
@@ -526,20 +330,25 @@ impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
     }
 
     fn check_depleted_limit(&mut self) -> Result<(), Self::Error> {
-        match self.watchdog.kind {
+        match self.watchdog.leader {
             Some(_) => Err(Interruption::Abandoned(AbandonReason::DepletedLimit)),
             None => Ok(()),
         }
     }
 
-    fn begin_deferred_call(&mut self) -> Result<(), Self::Error> {
-        if let Some(limits) = &mut self.watchdog.limits {
-            limits.is_in_deferred_calls = true;
+    fn begin_deferred_call(&mut self, is_stoppable: bool) -> Result<(), Self::Error> {
+        let watchdog = &mut *self.watchdog;
+        if watchdog.get_kind() == Some(RunKind::Speculative) {
+            return Err(Interruption::Abandoned(AbandonReason::Cancelled));
         }
-        match self.watchdog.kind {
-            Some(RunKind::Speculative) => Err(Interruption::Abandoned(AbandonReason::Cancelled)),
-            _ => Ok(()),
+        if is_stoppable
+            && let Some(draw @ DrawStopwatch { end_ns: None, .. }) = watchdog.draw_stopwatch
+        {
+            watchdog.update_elapsed_time();
+            let end_ns = Some(watchdog.cost.elapsed_ns);
+            watchdog.draw_stopwatch = Some(DrawStopwatch { end_ns, ..draw });
         }
+        Ok(())
     }
 
     fn read_time_us(&mut self) -> Result<u64, Self::Error> {
@@ -548,9 +357,6 @@ impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
 
     fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Self::Error> {
         (self.watchdog.permit_draw()).map_err(Interruption::Abandoned)?;
-        if let Some(limits) = &mut self.watchdog.limits {
-            limits.expected_load_ns = 0;
-        }
         self.source.draw_random(output).map_err(Interruption::Input)
     }
 

@@ -280,12 +280,15 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
         }
         self.meter
             .read_source(|source| source.draw_random(output))?;
+        self.meter.is_drawn_action_running = true;
         Ok(self.meter.count_input(get_encoded_length(output))?)
     }
 
     fn begin_deferred_call(&mut self) -> Result<(), Halt> {
-        self.meter.read_source(S::begin_deferred_call)?;
-        if self.environment.rules.has_isolated_draws {
+        let has_isolated_draws = self.environment.rules.has_isolated_draws;
+        self.meter.is_drawn_action_running = false;
+        (self.meter).read_source(|source| source.begin_deferred_call(has_isolated_draws))?;
+        if has_isolated_draws {
             // A later failure would drop the calls' receipts, which replay needs for their stops.
             (self.storage_deltas).check_before_draw(self.state, &self.contract)?;
         } else {

@@ -26,6 +26,8 @@ pub(super) struct Meter<S: InputSource> {
     pub renewed_fuel: u64,
     /// Whether the fuel was within a reservation at the latest checkpoint.
     is_reserved: bool,
+    /// Whether the action has drawn, and has not returned.
+    pub is_drawn_action_running: bool,
     /// `None` if the run cannot end as `time_exceeded`.
     pub stop_guard: Option<StopGuard>,
 }
@@ -51,6 +53,7 @@ impl<S: InputSource> Meter<S> {
             reserved_fuel: 0,
             renewed_fuel: 0,
             is_reserved: false,
+            is_drawn_action_running: false,
             stop_guard,
         }
     }
@@ -82,9 +85,7 @@ impl<S: InputSource> Meter<S> {
             return Ok(());
         };
         record(resources);
-        let charge_us = resources.compute_charge_us();
-        self.source.record_resource_charge(charge_us);
-        if !self.is_reserved && charge_us > self.max_cpu_us {
+        if !self.is_reserved && resources.compute_charge_us() > self.max_cpu_us {
             return Err(ErrorCode::ResourcesExceeded);
         }
         Ok(())
@@ -186,6 +187,8 @@ impl<S: InputSource> Meter<S> {
         } else {
             u64::MAX
         };
+        let protects_draw =
+            self.is_drawn_action_running && (self.is_reserved || fuel <= self.renewed_fuel);
         let checkpoint = Checkpoint {
             kind,
             index,
@@ -193,6 +196,7 @@ impl<S: InputSource> Meter<S> {
             floor_us: (self.band.compute_floor_us(fuel)).clamp(lowest_us, highest_us),
             ceiling_us: (self.band.compute_ceiling_us(fuel)).clamp(lowest_us, highest_us),
             is_reserved: self.is_reserved,
+            protects_draw,
             time_stop: match (&self.stop_guard, kind) {
                 (Some(guard), CheckpointKind::Interval) => {
                     guard.classify_checkpoint(fuel, self.reserved_fuel, self.get_cold_key_count())

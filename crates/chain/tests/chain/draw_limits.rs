@@ -296,7 +296,7 @@ fn invalid_name_from_the_player_fails_only_its_call() {
 #[test]
 fn producer_may_end_any_run_but_bills_only_the_ceiling_of_its_fuel() {
     let chain = TestChain::default();
-    let script = [Reserve(4_000_000), Draw(1), Loop(300_000)];
+    let script = [Reserve(1_000), Draw(1), Loop(300_000)];
     let block = build_script_block(&create_slow_producer(&chain), &script, 100_000);
     let receipt = &block.entries[0].receipt;
     assert!(matches!(

@@ -9,6 +9,7 @@ mod cold_state;
 mod deferred_calls;
 mod deployment_limits;
 mod draw_limits;
+mod drawn_runs;
 mod fair_draws;
 mod formats;
 mod genesis;

@@ -28,43 +28,25 @@ fn simulate_transaction(
 
 #[test]
 fn suggestion_covers_every_arcade_action_on_the_slowest_producer() {
-    check_arcade_suggestions(
-        TestChain::with_rules(meterchain_types::Rules::V1),
-        20_000,
-        1_000_000,
-    );
-    // A longer battle passes the fuel that a reservation protects from `time_exceeded`.
-    check_arcade_suggestions(
-        TestChain::with_rules(meterchain_types::Rules::V2),
-        5_000,
-        1_000_000,
-    );
-    // Version 3 protects no reservation. This producer needs three times the band's ceiling.
-    check_arcade_suggestions(TestChain::default(), 5_000, 150);
+    for rules in meterchain_types::Rules::ALL {
+        check_arcade_suggestions(TestChain::with_rules(rules), 20_000, 1_000_000);
+    }
 }
 
 #[test]
-fn longest_battle_fails_only_on_a_producer_below_the_band_and_for_no_more_than_its_ceiling() {
-    let chain = TestChain::with_rules(meterchain_types::Rules::V2);
-    let args = encode(&(parse_name("player1"), 20_000_u32));
-    let transaction = chain.create_transaction("player0", "arcade", "battle", args);
-    let simulation = simulate_transaction(&chain, &transaction, 0).unwrap();
-    let transaction = Transaction {
-        max_cpu_us: simulation.suggested_max_cpu_us,
-        ..transaction
-    };
-    let band = meterchain_metering::FuelBand::new(&chain.head.epoch.parameters);
-    let interval_us = band.compute_ceiling_us(meterchain_vm::fuel::CHECKPOINT_INTERVAL);
-    let mut slowest_in_band = chain.clone();
-    slowest_in_band.clocks = meterchain_testkit::create_steady_clocks(0, interval_us * 1_000);
-    let success = slowest_in_band.run_transaction(transaction.clone());
-    assert_eq!(success.error_code, None);
-
-    let failure = create_slow_producer(&chain).run_transaction(transaction);
-    let code = failure.error_code.map(|code| code.as_str());
-    assert_eq!(code, Some("time_exceeded"));
-    assert!(failure.fuel > 64_000_000);
-    assert!(failure.cpu_us <= band.compute_ceiling_us(success.fuel));
+fn longest_battle_succeeds_on_the_slowest_producer_for_no_more_than_its_ceiling() {
+    for rules in meterchain_types::Rules::ALL {
+        let chain = TestChain::with_rules(rules);
+        let args = encode(&(parse_name("player1"), 20_000_u32));
+        let transaction = chain.create_transaction("player0", "arcade", "battle", args);
+        let simulation = simulate_transaction(&chain, &transaction, 0).unwrap();
+        let receipt = create_slow_producer(&chain).run_transaction(Transaction {
+            max_cpu_us: simulation.suggested_max_cpu_us,
+            ..transaction
+        });
+        assert_eq!(receipt.error_code, None);
+        assert!(receipt.cpu_us <= get_band(&chain).compute_ceiling_us(receipt.fuel));
+    }
 }
 
 /// The producer needs `step_us` for each reading of the CPU clock.

@@ -71,8 +71,8 @@ fn honest_producer_stops_nothing_near_the_band() {
         run_script(&create_chain(190), &[spend(100_000_000)]).error_code,
         None
     );
-    // After a draw, the time of the protected part does not count.
-    let game = [Reserve(200_000_000), Draw(1), spend(150_000_000)];
+    // After a draw, the time within the reservation does not count.
+    let game = [Reserve(64_000_000), Draw(1), spend(150_000_000)];
     assert_eq!(run_script(&create_chain(270), &game).error_code, None);
     assert!(has_timed_out(&run_script(&create_chain(2_000), &game)));
 }
@@ -163,12 +163,11 @@ fn reservation_does_not_prolong_a_slow_callee_and_that_callee_cancels_no_draw() 
     let prefix = [Reserve(60_000_000), CallNested(0), ReadCpu, ReadCpu];
     let receipt = run_script(&chain, &[&prefix[..], &[spend(50_000_000)]].concat());
     assert!(has_timed_out(&receipt) && receipt.fuel < 5_200_000);
-    // The same 30 ms before a draw do not count against the rest of the run.
     let receipt = run_script(
         &chain,
         &[&prefix[..], &[Draw(1), spend(50_000_000)]].concat(),
     );
-    assert!(has_timed_out(&receipt) && (5_200_000..5_400_000).contains(&receipt.fuel));
+    assert_eq!(receipt.error_code, None);
 }
 
 /// A machine that waits, but uses no CPU time.

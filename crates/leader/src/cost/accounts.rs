@@ -51,7 +51,8 @@ pub(crate) struct Charge {
     pub is_too_slow: bool,
     /// Whether the run was abandoned within a limit that kept its block on time.
     pub is_trial: bool,
-    pub has_drawn: bool,
+    /// The time after its draw, unless the debts of stalls ration that.
+    pub planned_draw_ns: u64,
     /// Whether it has a bill.
     pub is_paid: bool,
 }
@@ -128,7 +129,7 @@ pub(crate) struct Forecast {
 pub(crate) struct Accounts {
     senders: HashMap<Name, SenderAccount>,
     actions: HashMap<ActionKey, ActionAccount>,
-    /// That of all slow runs, and that of those which had drawn.
+    /// That of all slow runs, and that of those which were slow after their draw.
     distrusts: [OverrunPenalty; 2],
 }
 
@@ -154,7 +155,7 @@ impl Accounts {
             is_lost,
             is_too_slow,
             is_trial,
-            has_drawn,
+            planned_draw_ns,
             is_paid,
         } = charge;
         let sender = self.get_sender(&transaction.sender);
@@ -173,7 +174,7 @@ impl Accounts {
         }
         if cost_ns >= SLOW_RUN_NS && !is_trial {
             let used_ns = self.get_action(transaction).used_ns + MIN_TRUSTED_NS;
-            for distrust in &mut self.distrusts[..=usize::from(has_drawn)] {
+            for distrust in &mut self.distrusts[..=usize::from(planned_draw_ns >= SLOW_RUN_NS)] {
                 distrust.required_ns = distrust.required_ns.max(DISTRUST_FACTOR * used_ns);
                 distrust.cooldown_count = COOLDOWN_DECAY_COUNT;
             }

@@ -2,18 +2,16 @@
 //! blocks and in those that it has replayed. `docs/internals/mempool.md` explains how it is used.
 
 mod accounts;
-mod cpu_limit;
 mod lane;
-mod slow_draws;
+mod stall_debts;
 mod throttle;
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use meterchain_chain::{ChainState, ReplayObserver, RunCost};
-use meterchain_types::timing::SLOT;
 use meterchain_types::{
-    Block, BlockEntry, EpochConfig, ErrorCode, Input, Name, Outcome, Refusal, ResourceCost,
+    Block, BlockEntry, EpochConfig, ErrorCode, Name, Outcome, Refusal, ResourceCost,
     SignedTransaction,
 };
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -23,12 +21,11 @@ use self::accounts::{Accounts, DECAY_PERIOD};
 pub(crate) use self::accounts::{
     ActionKey, Charge, CostClass, Forecast, SLOW_RUN_NS, Trust, get_action_key,
 };
-use self::cpu_limit::CpuLimit;
 pub use self::lane::Lane;
 pub(crate) use self::lane::{
     FUEL_PER_NS, MAX_LIGHT_COST_NS, compute_byte_cost_ns, compute_cost_ns,
 };
-use self::slow_draws::SlowDraws;
+use self::stall_debts::StallDebts;
 use self::throttle::Throttle;
 use crate::fair_queue::Estimate;
 
@@ -39,8 +36,7 @@ pub struct CostLedger(Arc<RwLock<Costs>>);
 /// The contents of a [`CostLedger`].
 pub struct Costs {
     pub(crate) accounts: Accounts,
-    pub(crate) slow_draws: SlowDraws,
-    pub(crate) cpu_limit: CpuLimit,
+    pub(crate) stall_debts: StallDebts,
     throttle: Throttle,
     pub(crate) slot: u64,
     producer_count: u64,
@@ -51,8 +47,7 @@ impl CostLedger {
     pub fn new(epoch: &EpochConfig) -> Self {
         Self(Arc::new(RwLock::new(Costs {
             accounts: Accounts::default(),
-            slow_draws: SlowDraws::default(),
-            cpu_limit: CpuLimit::default(),
+            stall_debts: StallDebts::default(),
             throttle: Throttle::new(epoch),
             slot: 0,
             producer_count: epoch.producers.len() as u64,
@@ -74,8 +69,7 @@ impl CostLedger {
         if block.header.height.is_multiple_of(DECAY_PERIOD) {
             costs.accounts.apply_decay();
         }
-        costs.slow_draws.apply_block(state);
-        costs.cpu_limit.apply_block();
+        costs.stall_debts.apply_block();
         costs.throttle.apply_final(block, epoch);
         (costs.slot, costs.producer_count) = (block.header.slot, epoch.producers.len() as u64);
     }
@@ -92,26 +86,25 @@ impl ReplayObserver for CostLedger {
         for (entry, run_cost) in entries.iter().zip(run_costs) {
             let charge = Charge {
                 cost_ns: compute_cost_ns(*run_cost, ResourceCost::of_entry(entry).bytes),
-                has_drawn: (entry.receipt.inputs.iter())
-                    .any(|input| matches!(input, Input::Random(_))),
+                planned_draw_ns: costs.record_draw(&entry.transaction, *run_cost),
                 is_paid: entry.receipt.outcome() != Outcome::Rejected,
                 ..Charge::default()
             };
-            // A leader waits for less than a slot in any other run, unless only it has cached the rows.
-            if charge.has_drawn || u128::from(run_cost.waited_ns) > SLOT.as_nanos() {
-                costs.slow_draws.record_run(
-                    &entry.transaction,
-                    *run_cost,
-                    entry.receipt.error_code,
-                );
-            }
-            (costs.cpu_limit).record_run(&entry.transaction, *run_cost, charge.has_drawn);
             costs.record_run(&entry.transaction, charge);
         }
     }
 }
 
 impl Costs {
+    /// Books a stall of `transaction`, or else returns its [`Charge::planned_draw_ns`].
+    pub(crate) fn record_draw(&mut self, transaction: &SignedTransaction, cost: RunCost) -> u64 {
+        let is_slow = self.stall_debts.is_contract_slow(&transaction.contract);
+        match self.stall_debts.record_run(transaction, cost) || is_slow {
+            true => 0,
+            false => cost.draw_ns,
+        }
+    }
+
     pub(crate) fn record_run(&mut self, transaction: &SignedTransaction, charge: Charge) {
         (self.accounts).record_run(transaction, charge, self.producer_count);
     }

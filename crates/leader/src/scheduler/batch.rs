@@ -1,12 +1,13 @@
 //! Candidates on their way to the builder, and the measurements that come back.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use meterchain_chain::{BlockBuilder, BlockUsage, RunReport, RunStatus};
+use meterchain_chain::{BlockBuilder, BlockUsage, RunReport, RunStatus, TrialLimit};
 use meterchain_types::{LocalFault, Name, Outcome, ResourceCost, SignedTransaction};
 
 use super::limits::{LIGHT_LIMIT, Reputation, compute_heavy_limit};
-use super::{Queue, Share};
+use super::{Queue, RemainingBudget, Share};
 use crate::cost::{MAX_LIGHT_COST_NS, compute_cost_ns};
 
 /// A transaction that is offered to the block.
@@ -33,6 +34,9 @@ pub struct Batch {
     pub(super) queue: Queue,
     pub(super) share: Share,
     pub(super) reputation: Reputation,
+    /// See [`TrialLimit::assumes_slowest_code`]. It is set for `slow_contracts` in any case.
+    pub(super) assumes_slowest_code: bool,
+    pub(super) slow_contracts: BTreeSet<Name>,
     /// The batch ends once it has started this many disk reads.
     pub(super) max_read_count: u64,
     pub(super) start_share: f64,
@@ -56,6 +60,25 @@ pub struct ExecutedBatch {
 }
 
 impl Batch {
+    pub(super) fn new(
+        queue: Queue,
+        share: Share,
+        max_read_count: u64,
+        room: &RemainingBudget,
+        items: Vec<Item>,
+    ) -> Self {
+        Self {
+            queue,
+            share,
+            reputation: Reputation::default(),
+            assumes_slowest_code: false,
+            slow_contracts: BTreeSet::new(),
+            max_read_count,
+            start_share: room.used_share,
+            items,
+        }
+    }
+
     /// Returns the candidates.
     pub fn iter_candidates(&self) -> impl Iterator<Item = &Candidate> {
         self.items.iter().map(|item| &item.candidate)
@@ -78,6 +101,11 @@ impl Batch {
         };
         let (mut runs, mut reached_count) = (Vec::with_capacity(self.items.len()), 0);
         if let Some(limit) = limit {
+            let limit = TrialLimit {
+                assumes_slowest_code: self.assumes_slowest_code,
+                ..limit
+            };
+            builder.set_slow_contracts(std::mem::take(&mut self.slow_contracts));
             let (transactions, mut read_count) = (self.order_transactions(builder), 0);
             let report = builder.execute_until(&transactions, limit, |usage, cost| {
                 read_count += cost.started_read_count;

@@ -1,15 +1,11 @@
-//! How long one run may take, so that it costs the leader neither its seal nor its view.
+//! How long one run may take, so that its block is on time.
 //!
 //! A voter starts a transaction when the leader has finished it, so every run counts twice.
 
 use std::time::Duration;
 
 use meterchain_chain::TrialLimit;
-use meterchain_metering::{MAX_DRAW_OVERRUN_US, MAX_DRAW_WAIT_US};
-use meterchain_types::timing::{
-    CERTIFICATION_TIMEOUT, LEADER_TIMEOUT, MAX_BUILD_TIME, MAX_EXTENDED_VIEW_TIME, MAX_LAG, SLOT,
-    STEP_TIME, STORE_TIME,
-};
+use meterchain_types::timing::STEP_TIME;
 
 use crate::cost::{FUEL_PER_NS, MAX_LIGHT_COST_NS, SLOW_RUN_NS, Trust};
 
@@ -26,29 +22,15 @@ pub(super) const UNLIMITED_TIME_UNTIL_SEAL: Duration = Duration::from_millis(400
 const TRUSTED_TIME_UNTIL_SEAL: Duration =
     Duration::from_nanos(2 * SLOW_RUN_NS).saturating_sub(SEAL_MARGIN);
 
-/// A block takes no further run once those that have drawn have waited this long for the disk.
-pub(super) const MAX_BLOCK_DRAW_WAIT: Duration = SLOT;
-
 /// What the accounts expect of a heavy run.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Reputation {
     /// Its sender, or several senders of its action, have overrun. It gets no grace time.
     pub is_suspect: bool,
     pub trust: Trust,
-    /// See [`TrialLimit::has_cpu_limit`].
-    pub has_cpu_limit: bool,
+    /// Its contract has a debt for stalls, so trust gives its draw no further time.
+    pub has_stalled: bool,
 }
-
-const _: () = {
-    // The slowest run that starts at the latest seal leaves the proposal and its replay in time.
-    let overrun_us = DRAW_GRACE_TIME.as_micros() + MAX_DRAW_OVERRUN_US as u128;
-    assert!(MAX_BUILD_TIME.as_micros() + overrun_us < LEADER_TIMEOUT.as_micros());
-    let voter_us = MAX_LAG.as_micros() + 2 * overrun_us + STORE_TIME.as_micros();
-    assert!(LEADER_TIMEOUT.as_micros() + voter_us < CERTIFICATION_TIMEOUT.as_micros());
-    // An extended view covers the waits of the leader, and then those of voters with equal disks.
-    let wait_us = 2 * MAX_DRAW_WAIT_US as u128 + STORE_TIME.as_micros();
-    assert!(MAX_BUILD_TIME.as_micros() + wait_us < MAX_EXTENDED_VIEW_TIME.as_micros());
-};
 
 /// The limit of a light run, at any time up to the seal.
 pub(super) const LIGHT_LIMIT: TrialLimit = TrialLimit {
@@ -56,7 +38,7 @@ pub(super) const LIGHT_LIMIT: TrialLimit = TrialLimit {
     elapsed_us: MAX_LIGHT_COST_NS / 1_000,
     draw_elapsed_us: DRAW_GRACE_TIME.as_micros() as u64,
     may_wait_for_disk: false,
-    has_cpu_limit: false,
+    assumes_slowest_code: false,
 };
 
 fn compute_heavy_time(time_until_seal: Duration) -> Duration {
@@ -81,26 +63,26 @@ pub(super) fn compute_heavy_limit(
 ) -> Option<TrialLimit> {
     let time = compute_heavy_time(time_until_seal);
     let is_early = time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL;
-    if is_early || reputation.trust != Trust::None && time_until_seal >= TRUSTED_TIME_UNTIL_SEAL {
-        return Some(TrialLimit {
-            fuel: remaining_fuel,
-            elapsed_us: match is_early || reputation.trust == Trust::All {
-                true => u64::MAX,
-                false => time.as_micros() as u64,
-            },
-            has_cpu_limit: reputation.has_cpu_limit,
-            ..TrialLimit::NONE
-        });
-    }
     let draw_time = match reputation.is_suspect {
         true => time,
         false => time + DRAW_GRACE_TIME,
     };
+    if is_early || reputation.trust != Trust::None && time_until_seal >= TRUSTED_TIME_UNTIL_SEAL {
+        let select_limit_us = |is_trusted: bool, time: Duration| match is_early || is_trusted {
+            true => u64::MAX,
+            false => time.as_micros() as u64,
+        };
+        return Some(TrialLimit {
+            fuel: remaining_fuel,
+            elapsed_us: select_limit_us(reputation.trust == Trust::All, time),
+            draw_elapsed_us: select_limit_us(!reputation.has_stalled, draw_time),
+            ..TrialLimit::NONE
+        });
+    }
     (time >= MIN_HEAVY_TIME).then_some(TrialLimit {
         fuel: remaining_fuel.min(time.as_nanos() as u64 * FUEL_PER_NS),
         elapsed_us: time.as_micros() as u64,
         draw_elapsed_us: draw_time.as_micros() as u64,
-        may_wait_for_disk: true,
-        has_cpu_limit: reputation.has_cpu_limit,
+        ..TrialLimit::NONE
     })
 }

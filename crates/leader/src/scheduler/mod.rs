@@ -16,8 +16,8 @@ use meterchain_types::timing::STEP_TIME;
 pub use self::batch::{Batch, Candidate, ExecutedBatch};
 use self::batch::{Item, Run};
 use self::limits::{
-    MAX_BLOCK_DRAW_WAIT, Reputation, UNLIMITED_TIME_UNTIL_SEAL, compute_heavy_limit,
-    has_time_for_suspect, may_await_parent,
+    Reputation, UNLIMITED_TIME_UNTIL_SEAL, compute_heavy_limit, has_time_for_suspect,
+    may_await_parent,
 };
 use self::parking::{DiskWaitQueue, MAX_PARK_COUNT};
 use crate::cost::{
@@ -137,9 +137,6 @@ pub struct Scheduler {
     is_out_of_fuel: bool,
     /// The fuel of the heavy runs in the block.
     heavy_fuel: u64,
-    /// The time for which runs that have drawn waited for the disk.
-    draw_wait_time: Duration,
-    has_draw: bool,
     is_awaiting_parent: bool,
     /// Whether this block had a final parent while every heavy run could get unlimited time.
     has_started_early: bool,
@@ -179,7 +176,7 @@ impl Queues {
         forecast: Forecast,
         candidate: Candidate,
     ) {
-        if costs.slow_draws.is_postponed(&candidate.transaction) {
+        if costs.stall_debts.is_postponed(&candidate.transaction) {
             return;
         }
         let estimate = forecast.estimate_cost(&candidate.transaction, queue.get_lane(), costs.slot);
@@ -213,8 +210,6 @@ impl Scheduler {
             rejected_senders: HashMap::default(),
             is_out_of_fuel: false,
             heavy_fuel: 0,
-            draw_wait_time: Duration::ZERO,
-            has_draw: false,
             is_awaiting_parent: false,
             has_started_early: false,
         }
@@ -268,9 +263,14 @@ impl Scheduler {
         self.is_awaiting_parent = !room.is_parent_final && may_await_parent(room.time_until_seal);
         self.has_started_early |=
             room.is_parent_final && room.time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL;
-        if self.draw_wait_time >= MAX_BLOCK_DRAW_WAIT {
-            return None;
-        }
+        let mut batch = self.select_batch(room)?;
+        let debts = &self.ledger.read_costs().stall_debts;
+        batch.slow_contracts = debts.list_slow_contracts();
+        batch.assumes_slowest_code = debts.is_chain_slow() && batch.queue != Queue::Proven;
+        Some(batch)
+    }
+
+    fn select_batch(&mut self, room: &RemainingBudget) -> Option<Batch> {
         if let Some(batch) = self.take_parked_batch(room) {
             return Some(batch);
         }
@@ -340,14 +340,8 @@ impl Scheduler {
             self.used_ns[share as usize] += disk_ns;
             parked.item
         });
-        Some(Batch {
-            queue,
-            share,
-            reputation: Reputation::default(),
-            max_read_count: MAX_PROVEN_READ_COUNT,
-            start_share: room.used_share,
-            items: items.collect(),
-        })
+        let items = items.collect();
+        Some(Batch::new(queue, share, MAX_PROVEN_READ_COUNT, room, items))
     }
 
     fn take_light_batch(
@@ -404,14 +398,7 @@ impl Scheduler {
                 (self.queues).push_candidate(&costs, Lane::Heavy, item.candidate);
             }
         }
-        (!items.is_empty()).then_some(Batch {
-            queue,
-            share,
-            reputation: Reputation::default(),
-            max_read_count,
-            start_share: room.used_share,
-            items,
-        })
+        (!items.is_empty()).then(|| Batch::new(queue, share, max_read_count, room, items))
     }
 
     /// A sender's past rejections do not bound its next one, so each call starts with a light run.
@@ -431,14 +418,7 @@ impl Scheduler {
             let forecast = costs.accounts.get_forecast(&item.candidate.transaction);
             if forecast.standing != CostClass::Suspect || has_time_for_suspect(room.time_until_seal)
             {
-                return Some(Batch {
-                    queue,
-                    share,
-                    reputation: Reputation::default(),
-                    max_read_count,
-                    start_share: room.used_share,
-                    items: vec![item],
-                });
+                return Some(Batch::new(queue, share, max_read_count, room, vec![item]));
             }
             self.queues.push_uncharged_heavy(&costs, item.candidate);
         }
@@ -473,10 +453,7 @@ impl Scheduler {
                     || is_too_large(&item.candidate)
             })?;
             let transaction = &item.candidate.transaction;
-            if is_too_large(&item.candidate)
-                || costs.slow_draws.is_postponed(transaction)
-                || self.has_draw && costs.cpu_limit.is_postponed(transaction)
-            {
+            if is_too_large(&item.candidate) || costs.stall_debts.is_postponed(transaction) {
                 continue;
             }
             let forecast = costs.accounts.get_forecast(transaction);
@@ -492,17 +469,13 @@ impl Scheduler {
                 self.queues.push_uncharged_heavy(&costs, item.candidate);
             } else if !forecast.is_suspended {
                 return Some(Batch {
-                    queue,
-                    share,
                     reputation: Reputation {
                         is_suspect: forecast.standing == CostClass::Suspect,
                         trust: costs
                             .get_trust(&item.candidate.transaction, !self.has_started_early),
-                        has_cpu_limit: costs.cpu_limit.is_detected(),
+                        has_stalled: costs.stall_debts.is_contract_slow(&transaction.contract),
                     },
-                    max_read_count: u64::MAX,
-                    start_share: room.used_share,
-                    items: vec![item],
+                    ..Batch::new(queue, share, u64::MAX, room, vec![item])
                 });
             }
         }
@@ -539,14 +512,7 @@ impl Scheduler {
             (Queue::Uncharged, RunStatus::Abandoned(_)) => self.uncharged_trial_ns += cost_ns,
             _ => self.used_ns[batch.share as usize] += cost_ns,
         }
-        (costs.cpu_limit).record_run(transaction, run.report.cost, run.report.cost.has_drawn);
-        if run.report.cost.has_drawn {
-            self.has_draw = true;
-            self.draw_wait_time += Duration::from_nanos(run.report.cost.waited_ns);
-            costs
-                .slow_draws
-                .record_run(transaction, run.report.cost, run.report.error_code);
-        }
+        let planned_draw_ns = costs.record_draw(transaction, run.report.cost);
         if is_light && batch.share != Share::Excess && cost_ns >= MIN_RECORDED_NS {
             self.long_runs_ns += cost_ns;
         }
@@ -589,7 +555,7 @@ impl Scheduler {
                     is_too_slow,
                     is_paid: status == RunStatus::Included && !run.is_rejected,
                     is_trial: matches!(status, RunStatus::Abandoned(_)) && !is_stopped,
-                    has_drawn: run.report.cost.has_drawn,
+                    planned_draw_ns,
                 },
             );
         }

@@ -14,7 +14,7 @@ use crate::fixture::*;
 
 const LIGHT_COUNT: usize = 40;
 /// A quarter of the p99 of an undisturbed chain.
-const MAX_LATENESS: Duration = Duration::from_millis(130);
+pub const MAX_LATENESS: Duration = Duration::from_millis(130);
 
 fn create_node(rules: &Rules) -> TestNode {
     TestNode::with_rules(
@@ -49,7 +49,7 @@ pub fn create_slow_node(rules: &Rules, step_us: u64) -> TestNode {
 }
 
 /// Signs calls of `action` by `senders`, each to another copy of the contract.
-fn sign_rotating(
+pub fn sign_rotating(
     node: &TestNode,
     senders: impl Iterator<Item = usize>,
     action: &str,
@@ -363,9 +363,13 @@ fn heavy_and_unproven_calls_keep_a_share_under_a_light_backlog() {
 #[test]
 fn no_draw_is_repeated_or_delays_the_seal_whenever_it_arrives() {
     for rules in Rules::ALL {
-        for action in ["small_draw", "large_draw"] {
+        for (action, step_us) in [
+            ("small_draw", 390),
+            ("limit_draw", 390),
+            ("large_draw", 190),
+        ] {
             for arrival_ms in [470, 400, 399, 300, 200, 100, 30, 1] {
-                let mut node = create_slow_node(rules, 390);
+                let mut node = create_slow_node(rules, step_us);
                 node.arrival_ms = arrival_ms;
                 let draws = sign_rotating(&node, 40..43, action);
                 let mut turns = vec![node.produce_block_with(&draws).1];

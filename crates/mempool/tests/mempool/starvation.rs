@@ -6,7 +6,8 @@ use meterchain_mempool::{Cursor, MempoolConfig};
 use meterchain_types::{ErrorCode, Rules};
 
 use crate::fixture::*;
-use crate::scheduling::create_slow_node;
+use crate::scheduling::{create_slow_node, sign_rotating};
+use crate::slow_draws::use_slowest_code;
 
 /// Returns a node with an empty fuel bucket, and a backlog of a proven action for 20 blocks.
 fn create_overloaded_node() -> TestNode {
@@ -117,15 +118,14 @@ fn group_whose_slow_draws_expire_soon_makes_one_block_of_16_late() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a slow draw delays other long draws")]
-fn known_issue_slow_draw_delays_no_other_draw_at_a_distant_leader() {
-    let mut node = create_distant_node("huge_draw");
+fn slow_draw_within_the_default_limit_delays_no_other_draw_at_a_distant_leader() {
+    let mut node = create_slow_node(Rules::LATEST, 0);
+    let _guard = use_slowest_code(&mut node);
+    node.start_time = Duration::from_millis(200);
+    submit_pending(&node, &sign_rotating(&node, 50..51, "limit_draw"));
+    assert!(node.produce_block_with(&[]).1.voter_time > 2 * BUILD_TIME);
     submit_pending(&node, &node.sign_unlimited([0], "cheap_huge_draw"));
-    assert_eq!(
-        node.produce_block().entries.len(),
-        1,
-        "known issue: a slow draw delays other long draws"
-    );
+    assert_eq!(node.produce_block().entries.len(), 1);
 }
 
 #[test]

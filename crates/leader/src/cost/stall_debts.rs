@@ -1,0 +1,113 @@
+//! Rations *stalls*: draws that take longer than their leader had planned, and so can make a block late.
+//!
+//! Nothing ends such a run. Its debts only hold back later calls before they draw, which no outcome
+//! of theirs can influence.
+
+use std::collections::BTreeSet;
+use std::hash::Hash;
+
+use ahash::HashMap;
+use meterchain_chain::RunCost;
+use meterchain_metering::compute_draw_allowance_ns;
+use meterchain_types::timing::SLOT;
+use meterchain_types::{Name, Transaction};
+
+use super::{ActionKey, get_action_key};
+
+const SLOT_NS: u64 = SLOT.as_nanos() as u64;
+/// After a longer run and its replay, even a block that starts with it is a quarter of a slot late.
+const MAX_PLANNED_NS: u64 = SLOT_NS / 8 * 5;
+/// Any debt is repaid within ten minutes.
+const MAX_DEBT_BLOCK_COUNT: u64 = 1_200;
+
+/// The delay that each debtor has caused. Each final block repays one part in `DIVISOR` of its slot,
+/// and a debt of up to `FREE_SLOTS` has no effect.
+struct Debts<K, const DIVISOR: u64, const FREE_SLOTS: u64>(HashMap<K, u64>);
+
+impl<K, const DIVISOR: u64, const FREE_SLOTS: u64> Default for Debts<K, DIVISOR, FREE_SLOTS> {
+    fn default() -> Self {
+        Self(HashMap::default())
+    }
+}
+
+impl<K: Eq + Hash, const DIVISOR: u64, const FREE_SLOTS: u64> Debts<K, DIVISOR, FREE_SLOTS> {
+    const REPAID_NS: u64 = SLOT_NS / DIVISOR;
+
+    fn add_delay(&mut self, debtor: K, delay_ns: u64) {
+        let debt_ns = self.0.entry(debtor).or_default();
+        *debt_ns = (debt_ns.saturating_add(delay_ns)).min(MAX_DEBT_BLOCK_COUNT * Self::REPAID_NS);
+    }
+
+    fn is_exceeded(&self, debtor: &K) -> bool {
+        (self.0.get(debtor)).is_some_and(|debt_ns| *debt_ns > FREE_SLOTS * SLOT_NS)
+    }
+
+    fn apply_block(&mut self) {
+        self.0.retain(|_, debt_ns| {
+            *debt_ns = debt_ns.saturating_sub(Self::REPAID_NS);
+            *debt_ns > 0
+        });
+    }
+}
+
+/// Each entry took over 32 ms of real time, which bounds their number.
+#[derive(Default)]
+pub(crate) struct StallDebts {
+    /// These two make a leader plan for the slowest code, which prevents stalls on minimum hardware.
+    /// One contract so stays out of the other players' p99.
+    contracts: Debts<Name, 400, 0>,
+    chain: Debts<(), 25, 2>,
+    /// These two postpone calls, which bounds the stalls on slower hardware.
+    actions: Debts<ActionKey, 2, 4>,
+    senders: Debts<(Name, ActionKey), 16, 1>,
+}
+
+impl StallDebts {
+    /// Books a run or a replay of `transaction`, and returns whether it was a stall.
+    pub fn record_run(&mut self, transaction: &Transaction, cost: RunCost) -> bool {
+        let is_planned = |assumes_slowest_code| {
+            let allowance_ns = compute_draw_allowance_ns(cost.draw_fuel, assumes_slowest_code);
+            cost.draw_ns <= allowance_ns.min(MAX_PLANNED_NS)
+        };
+        if is_planned(false) || is_planned(self.is_contract_slow(&transaction.contract)) {
+            return false;
+        }
+        // The voters repeat the run after its leader, and a late block delays a slot's transactions.
+        let delay_ns = (cost.draw_ns.saturating_mul(2)).max(SLOT_NS);
+        self.contracts.add_delay(transaction.contract, delay_ns);
+        self.chain.add_delay((), delay_ns);
+        let key = get_action_key(transaction);
+        self.actions.add_delay(key, cost.draw_ns);
+        (self.senders).add_delay((transaction.sender, key), cost.draw_ns);
+        true
+    }
+
+    /// Returns whether the draws of `contract` are planned as the slowest code.
+    pub fn is_contract_slow(&self, contract: &Name) -> bool {
+        self.contracts.is_exceeded(contract)
+    }
+
+    /// Returns the contracts for which [`Self::is_contract_slow`] is true.
+    pub fn list_slow_contracts(&self) -> BTreeSet<Name> {
+        self.contracts.0.keys().copied().collect()
+    }
+
+    /// Returns whether that applies to all contracts, except in the light runs of proven actions.
+    pub fn is_chain_slow(&self) -> bool {
+        self.chain.is_exceeded(&())
+    }
+
+    /// Returns whether `transaction` must wait for a later block.
+    pub fn is_postponed(&self, transaction: &Transaction) -> bool {
+        let key = get_action_key(transaction);
+        self.actions.is_exceeded(&key) || self.senders.is_exceeded(&(transaction.sender, key))
+    }
+
+    /// Counts one final block.
+    pub fn apply_block(&mut self) {
+        self.contracts.apply_block();
+        self.chain.apply_block();
+        self.actions.apply_block();
+        self.senders.apply_block();
+    }
+}
