@@ -109,7 +109,7 @@ impl BlockSelection {
             column_type: *column_type,
         }));
         // Another release can have started this export.
-        if spool.get_columns() != spool_columns {
+        if !spool.get_columns().is_empty() && spool.get_columns() != spool_columns {
             spool.clear_rows()?;
         }
         let (mut heights, last_id) = self.find_position(network, spool).await?;
