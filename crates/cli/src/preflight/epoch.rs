@@ -20,8 +20,6 @@ const BLOCK_TIMEOUT: Duration = Duration::from_secs(30);
 const IN_FLIGHT_BLOCK_COUNT: u64 = 2;
 /// A producer that makes no block in this many rotations counts as stopped.
 const ROTATION_COUNT: u64 = 3;
-/// A node that implements this version answers probes.
-const PROBING_PROTOCOL_VERSION: u32 = 4;
 /// Within this time, a node probes each of its peers at least once.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -91,11 +89,11 @@ pub async fn check_producers(
     let mut working_count = added.len() + retained.len();
     if working_count >= quorum {
         let mut retained_names = BTreeSet::from_iter(retained.iter().map(|producer| producer.name));
-        let mut mesh = PlannedMesh::new(&nodes, chain, &added, &retained);
+        let mut mesh = PlannedMesh::new(&nodes, &added, &retained);
         let deadline = Instant::now() + PROBE_TIMEOUT;
         while mesh.count_connected(&retained_names) < quorum && Instant::now() < deadline {
             sleep(POLL_INTERVAL).await;
-            mesh = PlannedMesh::new(&list_statuses(network).await, chain, &added, &retained);
+            mesh = PlannedMesh::new(&list_statuses(network).await, &added, &retained);
         }
         failures.extend(mesh.missing_links.iter().map(|[name, peer]| {
             format!(
@@ -133,38 +131,12 @@ struct PlannedMesh {
 }
 
 impl PlannedMesh {
-    fn new(
-        nodes: &[(&str, NodeStatus)],
-        chain: &ChainInfo,
-        added: &[&Producer],
-        retained: &[&Producer],
-    ) -> Self {
-        let list_probes = |producer: &Producer| {
-            let statuses = nodes.iter().map(|(_, status)| status);
-            let statuses =
-                statuses.filter(|status| status.producer_key == Some(producer.public_key));
-            Vec::from_iter(statuses.map(|status| status.reachable_peers.as_ref()))
-        };
+    fn new(nodes: &[(&str, NodeStatus)], added: &[&Producer], retained: &[&Producer]) -> Self {
         let can_dial = |source: &Producer, target: &Producer| {
-            // The address of a name whose key is replaced may still lead to the old node.
-            let is_replaced = |old: &Producer| old.name == target.name && old != target;
-            // Releases up to 0.3.0 neither send nor answer probes. A target that is not among `nodes`
-            // can run one if another node does.
-            let is_released_target = match &list_probes(target)[..] {
-                [] => (nodes.iter())
-                    .any(|(_, status)| status.max_protocol_version < PROBING_PROTOCOL_VERSION),
-                probes => probes.iter().all(Option::is_none),
-            };
-            let is_kept = !chain.producers.iter().any(is_replaced);
-            list_probes(source).iter().any(|probe| {
-                match probe.map(|probe| probe.keys.get(target.name.as_str())) {
-                    Some(Some(Some(key))) => *key == target.public_key,
-                    Some(Some(None)) => is_kept && is_released_target,
-                    Some(None) => false,
-                    // Such a source is installed with the current producers as peers.
-                    None => retained.contains(&target),
-                }
-            })
+            (nodes.iter().map(|(_, status)| status))
+                .filter(|status| status.producer_key == Some(source.public_key))
+                .filter_map(|status| status.reachable_peers.as_ref())
+                .any(|peers| peers.keys.get(target.name.as_str()) == Some(&Some(target.public_key)))
         };
         let mut missing_links = BTreeSet::new();
         for (index, producer) in added.iter().enumerate() {
