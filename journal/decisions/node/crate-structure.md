@@ -1,0 +1,40 @@
+# Moves and deletions before protocol 5
+
+**Problem.** About 450 fixes had gone in without any restructuring. A design review of 4ac163fe found a cycle of 40 files in the
+API, process concerns inside `node`, `consensus` depending on `leader` (and so on Wasmtime) for constants alone, and 553 files
+in `journal/`.
+
+## Moves
+
+| Move | Choice |
+|---|---|
+| `server` | The process, data directory, signals, key files and archive threads. `NodeConfig` stays in `node`, because the simulation configures nodes with it; only reading the file moved |
+| `archive` | The object stores, *below* `storage`. The review put it above, with linking and repair, but those are methods of `HistoryStore` that use its catalog and locks, so that would have been a redesign and no move. The `File` trait went to `platform`, with its implementation for real files, which the orphan rule requires |
+| Timing table | To `types`, which both `leader` and `consensus` already use |
+| Journal | Directories by kind and area. A generated index per directory was planned and dropped: file names already say what an index would, and it would change with every fix |
+
+The fixed bugs were sorted into areas by patterns on their names, so some are in a neighbouring area.
+
+## The S3 client stays
+
+`object_store` 0.14.3 was the candidate for the 372 lines of requests and signing around `rusty-s3`. This is from its source; it was
+not built or timed.
+
+- Its client signs with `Utc::now()`, and the field that overrides the date is private. That would bring back
+  [a fixed bug](../../bugs/fixed/storage/s3-needs-clock-and-restart.md), in which a wrong clock made the archive unavailable.
+- `PutMultipartOptions` has no `PutMode`, so a pack of over 64 MiB could not be created without replacing another writer's.
+- It is asynchronous, and the history's readers are not.
+
+## A differential fuzz target for signatures
+
+`fuzz/verify_signatures.rs` compares the portable, AVX2 and IFMA batch verifiers with `ed25519-zebra`. Random bytes are never a
+valid signature, so the target builds keys and commitments from known logarithms, points of small order and non-canonical
+encodings, and signs with them. 72,131 batches in 241 s, on a processor with IFMA, found no difference. No fault was planted
+to see the target fail.
+
+## Advisories
+
+With the RustSec database of 2027-01-01, `cargo audit` reported `lru` and `eventsource-stream`. The first was updated, and
+`sse-stream` replaced the second, which has no fixed release. Three crates remain that are only unmaintained: `chrono`,
+`humantime` and `paste`. `scripts/test advisories` is not among the default steps, because it needs GitHub and npm's
+advisory endpoint, and the other steps need only package registries.
