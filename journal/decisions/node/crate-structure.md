@@ -29,12 +29,12 @@ not built or timed.
 
 `fuzz/verify_signatures.rs` compares the portable, AVX2 and IFMA batch verifiers with `ed25519-zebra`. Random bytes are never a
 valid signature, so the target builds keys and commitments from known logarithms, points of small order and non-canonical
-encodings, and signs with them. 72,131 batches in 241 s, on a processor with IFMA, found no difference. No fault was planted
-to see the target fail.
+encodings, and signs with them. 72,131 batches in 241 s, on a processor with IFMA, found no difference. With a planted fault (a
+cofactor of 4 in place of 8), it failed after about 400 batches.
 
 ## Advisories
 
-With the RustSec database of 2027-01-01, `cargo audit` reported `lru` and `eventsource-stream`. The first was updated, and
-`sse-stream` replaced the second, which has no fixed release. Three crates remain that are only unmaintained: `chrono`,
+Advisories applied to `lru` and `eventsource-stream`. The first was updated, and `sse-stream` replaced the second, which has no
+fixed release. With the RustSec database of 2027-01-01, `cargo audit` then reported only three crates that are unmaintained: `chrono`,
 `humantime` and `paste`. `scripts/test advisories` is not among the default steps, because it needs GitHub and npm's
 advisory endpoint, and the other steps need only package registries.
