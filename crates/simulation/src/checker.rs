@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use meterchain_chain::{Chain, ChainState};
 use meterchain_crypto::verify_certificate;
-use meterchain_platform::{SignedVote, WorkerPool};
+use meterchain_platform::{SignedVote, WorkerPool, observe_events};
 use meterchain_storage::{HistoryStore, MemoryFileSystem, StateStore};
 use meterchain_types::{
     Block, BlockEntry, FinalBlock, Genesis, Hash, Input, Name, SignedHeader, TransactionId,
@@ -14,6 +14,7 @@ use meterchain_types::{
 };
 use parking_lot::Mutex;
 
+use crate::coin::DrawLog;
 use crate::scenario::MAX_COMMON_CLOCK_OFFSET_MS;
 
 /// Only the calls of `Fault::LargeReceipt` have receipts of this size.
@@ -30,6 +31,7 @@ type VoterView = (usize, u64, u64);
 pub(crate) struct Checker {
     pub chain: Chain,
     pub counters: crate::Counters,
+    pub draws: DrawLog,
     pub is_halt_expected: bool,
     /// The block log of each running process, by machine index.
     pub block_logs: BTreeMap<usize, HistoryStore>,
@@ -69,6 +71,7 @@ impl Checker {
         Self {
             chain,
             counters: BTreeMap::new(),
+            draws: DrawLog::default(),
             is_halt_expected: false,
             block_logs: BTreeMap::new(),
             submission_times_us: BTreeMap::new(),
@@ -146,6 +149,8 @@ impl Checker {
             );
             verify_certificate(&self.chain.id(), &parent.epoch, certificate).unwrap();
         }
+        // This replay takes none of the node's time.
+        let _observer = observe_events(|_| ());
         let state = self
             .chain
             .apply_block(parent, block)
@@ -161,6 +166,7 @@ impl Checker {
             block_time_us <= true_time_us + MAX_BLOCK_LEAD_US,
             "final block {height} is dated ahead"
         );
+        let mut previous_time_us = block_time_us - 500_000;
         for entry in block.entries.iter() {
             let id = entry.transaction.id();
             assert!(
@@ -170,7 +176,8 @@ impl Checker {
             let submission_time_us = self.submission_times_us.remove(&id);
             self.latencies_ms
                 .extend(submission_time_us.map(|time_us| (true_time_us - time_us) / 1_000));
-            check_inputs(entry, block_time_us);
+            check_inputs(entry, &mut previous_time_us, block_time_us);
+            self.draws.record_final_entry(entry, block.header.seed());
             let is_large = get_encoded_length(&entry.receipt) >= LARGE_RECEIPT_BYTES;
             self.add_count("chain.large_receipts", is_large.into());
             self.charge_sender(entry, block.header.slot);
@@ -392,9 +399,10 @@ fn check_inputs(
         transaction,
         receipt,
     }: &BlockEntry,
+    previous_time_us: &mut u64,
     block_time_us: u64,
 ) {
-    let (mut times, mut readings) = (vec![block_time_us - 500_000], Vec::new());
+    let (mut times, mut readings) = (vec![*previous_time_us], Vec::new());
     for input in &receipt.inputs {
         match input {
             Input::Time(time_us) => times.push(*time_us),
@@ -402,6 +410,7 @@ fn check_inputs(
             Input::Random(_) => {}
         }
     }
+    *previous_time_us = times[times.len() - 1];
     times.push(block_time_us);
     readings.push(receipt.cpu_us);
     assert!(

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::LosingPath;
 use crate::checker::Checker;
 use crate::machine::Machine;
 use crate::scenario::PLAYER_COUNT;
@@ -98,6 +99,18 @@ impl TransactionGenerator {
             200_000,
         );
         self.sign_call(1, call, slot + LIFETIME_SLOTS)
+    }
+
+    /// Returns a call of the contract `coin` from a random player.
+    pub fn generate_coin_call(
+        &mut self,
+        action: &'static str,
+        path: LosingPath,
+        slot: u64,
+    ) -> SignedTransaction {
+        let player_index = self.rng.random_range(1..PLAYER_COUNT);
+        let call = ("coin", action, path.encode_args(), 200_000);
+        self.sign_call(player_index, call, slot + LIFETIME_SLOTS)
     }
 
     /// Returns a call from the operator, who has no backlog.

@@ -1,4 +1,4 @@
-//! Runs production nodes on one thread, with simulated time, sockets, disks and clocks.
+//! Runs production nodes one task at a time, with simulated time, sockets, disks and clocks.
 //!
 //! A [`Scenario`] lists the machines and a schedule of faults. [`run_scenario`] checks the
 //! promises after every block, then heals all faults and requires progress. The same scenario
@@ -8,6 +8,7 @@ mod byzantine;
 mod checker;
 mod client;
 mod cluster;
+mod coin;
 mod machine;
 #[cfg(test)]
 mod mesh_tests;
@@ -27,6 +28,7 @@ use parking_lot::Mutex;
 use tracing_subscriber::filter::Targets;
 
 pub use byzantine::{Attack, VotingStyle};
+pub use coin::LosingPath;
 pub use scenario::{DiskFault, Fault, Scenario, ScheduledFault};
 
 /// How often each fault and rare path occurred.
@@ -64,7 +66,8 @@ pub fn run_scenario(scenario: &Scenario, log_filter: Targets) -> Result<Report, 
     let start_time =
         SystemTime::UNIX_EPOCH + Duration::from_micros(get_block_time_us(genesis.slot).unwrap());
     let checker = Arc::new(Mutex::new(checker::Checker::new(&genesis)));
-    let _guards = observation::install_monitor(checker.clone(), log_filter, start_time);
+    let monitor = observation::create_monitor(checker.clone(), log_filter, start_time);
+    let _guards = monitor.install(None);
     let config = deterministic::Config::new()
         .with_seed(scenario.seed)
         .with_start_time(start_time)
@@ -72,7 +75,7 @@ pub fn run_scenario(scenario: &Scenario, log_filter: Targets) -> Result<Report, 
     let result = catch_unwind(AssertUnwindSafe(|| {
         deterministic::Runner::new(config).start(|context| async {
             let auditor = context.auditor();
-            cluster::Cluster::start(context, scenario, genesis, checker.clone())
+            cluster::Cluster::start(context, scenario, genesis, monitor)
                 .run()
                 .await;
             auditor.state()
@@ -87,6 +90,8 @@ pub fn run_scenario(scenario: &Scenario, log_filter: Targets) -> Result<Report, 
     })?;
     let mut checker = checker.lock();
     checker.latencies_ms.sort_unstable();
+    let draw_counters = checker.draws.take_counters();
+    checker.counters.extend(draw_counters);
     Ok(Report {
         fingerprint: format!("{schedule_digest}-{}", checker.get_head().header.id()),
         counters: checker.counters.clone(),

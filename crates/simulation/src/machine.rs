@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::runtime::WakeQueue;
+use crate::observation::Monitor;
+use crate::runtime::{WakeQueue, get_work_times, is_task_thread};
 
 pub(crate) const MESH_PORT: u16 = 9000;
 pub(crate) const RELAY_PORT: u16 = 9001;
@@ -75,6 +76,12 @@ pub(crate) struct Conditions {
     pub cpu_latency: Duration,
     /// The time that executing or replaying one transaction keeps the CPU-bound tasks busy.
     pub transaction_time: Duration,
+    /// The time that a unit of fuel takes in addition.
+    pub fuel_time: Duration,
+    /// The time to read a row that is not in memory.
+    pub read_time: Duration,
+    /// The time for which fuel may run in each period, and the period.
+    pub cpu_limit: Option<(Duration, Duration)>,
     /// Added to each sync of the journal, the block log and the state.
     pub added_sync_latency: Duration,
     /// Added to each sync of the block log and the state alone.
@@ -122,6 +129,8 @@ pub(crate) struct Machine {
     pub conditions: Mutex<Conditions>,
     /// The conditions while no fault is active.
     pub normal_conditions: Conditions,
+    /// Present if time passes within runs, for which the executing task gets a thread.
+    pub monitor: Option<Monitor>,
     cpu_time_ns: Mutex<u64>,
     /// When each [`Resource`] finishes its queued work.
     idle_times: Mutex<[SystemTime; 3]>,
@@ -146,6 +155,7 @@ impl Machine {
             }),
             conditions: Mutex::new(conditions.clone()),
             normal_conditions: conditions,
+            monitor: None,
             cpu_time_ns: Mutex::default(),
             idle_times: Mutex::new([SystemTime::UNIX_EPOCH; 3]),
         }
@@ -184,7 +194,7 @@ impl Machine {
         let (conditions, now) = (self.conditions.lock().clone(), self.clock.current());
         let mut resume_time = match kind {
             TaskKind::Shared => now,
-            TaskKind::CpuBound => self.idle_times.lock()[Resource::Cpu as usize].max(now),
+            TaskKind::CpuBound => self.get_idle_time(Resource::Cpu).max(now),
             TaskKind::DiskBound => {
                 now + conditions.added_sync_latency + conditions.added_commit_latency
             }
@@ -195,6 +205,11 @@ impl Machine {
         Some(resume_time)
             .max(conditions.paused_until)
             .filter(|time| *time > now)
+    }
+
+    /// Returns when `resource` finishes its queued work.
+    pub fn get_idle_time(&self, resource: Resource) -> SystemTime {
+        self.idle_times.lock()[resource as usize]
     }
 
     /// Queues work of `duration` that is available at `start_time`, and returns when it ends.
@@ -276,8 +291,12 @@ impl WallClock for Machine {
 }
 
 impl CpuClock for Machine {
-    /// Advances at each reading, occasionally by far more than any fuel band allows.
+    /// Unless fuel takes time, it advances at each reading, occasionally by far more than any fuel
+    /// band allows.
     fn thread_cpu_ns(&self) -> u64 {
+        if is_task_thread() {
+            return get_work_times().0.as_nanos() as u64;
+        }
         let mut rng = self.rng.lock();
         let maximum_ns = if rng.random_ratio(1, 20) {
             20_000_000
@@ -287,6 +306,20 @@ impl CpuClock for Machine {
         let mut cpu_time_ns = self.cpu_time_ns.lock();
         *cpu_time_ns += rng.random_range(0..maximum_ns);
         *cpu_time_ns
+    }
+
+    fn monotonic_ns(&self) -> u64 {
+        let time = self.get_task_time().duration_since(SystemTime::UNIX_EPOCH);
+        time.unwrap().as_nanos() as u64
+    }
+
+    fn work_ns(&self) -> u64 {
+        let (cpu_time, wait_time) = get_work_times();
+        (cpu_time + wait_time).as_nanos() as u64
+    }
+
+    fn waited_ns(&self) -> u64 {
+        get_work_times().1.as_nanos() as u64
     }
 }
 

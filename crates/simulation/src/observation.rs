@@ -2,17 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use meterchain_platform::{NodeEvent, ObserverGuard, observe_events};
-use meterchain_types::Hash;
+use meterchain_types::{Hash, TransactionId};
 use tracing::field::Field;
 use tracing::subscriber::DefaultGuard;
-use tracing::{Event, Subscriber};
+use tracing::{Dispatch, Event, Subscriber};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 
 use crate::checker::{LARGE_RECEIPT_BYTES, SharedChecker};
+use crate::machine::Machine;
 use crate::runtime::{charge_execution, get_current_task};
 
 type Fields = BTreeMap<&'static str, String>;
@@ -36,12 +38,12 @@ impl<S: Subscriber, F: Fn(&str, String, Fields) + 'static> Layer<S> for FieldLay
     }
 }
 
-/// Observes the calling thread until the guards are dropped.
-pub(crate) fn install_monitor(
+/// Returns a monitor that prints the log events that `log_filter` selects.
+pub(crate) fn create_monitor(
     checker: SharedChecker,
     log_filter: Targets,
     start_time: SystemTime,
-) -> (DefaultGuard, ObserverGuard) {
+) -> Monitor {
     let printer = FieldLayer(move |target: &str, message: String, fields: Fields| {
         let (machine_index, time) = get_current_task();
         let elapsed_seconds = time
@@ -58,20 +60,39 @@ pub(crate) fn install_monitor(
         );
     });
     let subscriber = tracing_subscriber::registry().with(printer.with_filter(log_filter));
-    (
-        tracing::subscriber::set_default(subscriber),
-        observe_events(move |event| check_event(&checker, event)),
-    )
+    Monitor {
+        checker,
+        dispatch: subscriber.into(),
+    }
+}
+
+/// The receivers of a run's events and logs.
+#[derive(Clone)]
+pub(crate) struct Monitor {
+    pub checker: SharedChecker,
+    dispatch: Dispatch,
+}
+
+impl Monitor {
+    /// Observes the calling thread until the guards are dropped. Its work takes the time of `machine`.
+    pub fn install(&self, machine: Option<Arc<Machine>>) -> (DefaultGuard, ObserverGuard) {
+        let checker = self.checker.clone();
+        let observe = move |event| match event {
+            NodeEvent::FuelIntervalUsed | NodeEvent::ColdKeyAccessed { .. } => {
+                machine
+                    .iter()
+                    .for_each(|machine| machine.perform_work(event));
+            }
+            _ => check_event(&checker, event),
+        };
+        (
+            tracing::dispatcher::set_default(&self.dispatch),
+            observe_events(observe),
+        )
+    }
 }
 
 fn check_event(checker: &SharedChecker, event: NodeEvent) {
-    // The checker's own replay emits these while it is locked.
-    if let NodeEvent::FuelIntervalUsed
-    | NodeEvent::ColdKeyAccessed { .. }
-    | NodeEvent::RandomDrawn { .. } = event
-    {
-        return;
-    }
     let (machine_index, _) = get_current_task();
     let mut checker = checker.lock();
     let counter = match event {
@@ -85,9 +106,18 @@ fn check_event(checker: &SharedChecker, event: NodeEvent) {
             return checker.check_rejection(machine_index, Hash(block_id), rule);
         }
         NodeEvent::TransactionsExecuted { count } => return charge_execution(count),
-        NodeEvent::FuelIntervalUsed
-        | NodeEvent::ColdKeyAccessed { .. }
-        | NodeEvent::RandomDrawn { .. } => return,
+        NodeEvent::FuelIntervalUsed | NodeEvent::ColdKeyAccessed { .. } => return,
+        NodeEvent::RandomDrawn {
+            transaction_id,
+            seed,
+            first_byte,
+        } => {
+            return (checker.draws).record_draw(
+                TransactionId(transaction_id),
+                Hash(seed),
+                first_byte,
+            );
+        }
         NodeEvent::TurnSkipped { reason } => {
             return checker.add_count(format!("skipped_turn.{reason}"), 1);
         }

@@ -9,8 +9,9 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::coin::add_coin_contract;
 use crate::machine::{MESH_PORT, Machine};
-use crate::{Attack, VotingStyle};
+use crate::{Attack, LosingPath, VotingStyle};
 
 pub(crate) const PLAYER_COUNT: usize = 8;
 /// Any number of clocks can be this wrong. At most `f` producers' clocks are off by more.
@@ -73,6 +74,12 @@ pub enum Fault {
     SlowHardware { latency_ms: u64 },
     /// Each transaction takes this many times as long to execute or replay.
     SlowCpu { factor: u32 },
+    /// Each unit of fuel takes this long. Ordinary code needs 0.1 ns, and cache misses 8 ns or more.
+    SlowCode { ns_per_fuel: u64 },
+    /// A run that accesses many keys waits this long for each.
+    SlowReads { read_us: u64 },
+    /// Once [`Self::SlowCode`] has used the quota, no task runs for the rest of the period.
+    CpuLimit { quota_ms: u64, period_ms: u64 },
     /// Each sync takes this much longer.
     SlowDisk { sync_ms: u64 },
     /// Each sync of the block log and the state takes this much longer, but not those of the journal.
@@ -92,6 +99,12 @@ pub enum Fault {
     LargeCall { byte_count: usize },
     /// A player sends each machine a call that draws, and then emits events of this size.
     LargeReceipt { byte_count: usize },
+    /// A player sends each machine a coin flip. The counters `draws.*` tell what became of its draws.
+    #[strum(to_string = "flip")]
+    Flip(LosingPath),
+    /// A player sends each machine a call that draws nothing, and takes the path if the last flip lost.
+    #[strum(to_string = "reaction")]
+    Reaction(LosingPath),
     /// The operator schedules a new epoch, which swaps the last producer and the first standby.
     EpochChange,
     /// The operator schedules an epoch whose producers are these machines.
@@ -306,7 +319,20 @@ impl Scenario {
         if (self.faults.iter()).any(|entry| matches!(entry.fault, Fault::LargeReceipt { .. })) {
             add_emitter_contract(&mut genesis);
         }
+        if (self.faults.iter()).any(|entry| matches!(entry.fault, Fault::Flip(_))) {
+            add_coin_contract(&mut genesis);
+        }
         genesis
+    }
+
+    /// Returns whether time can pass within a run.
+    pub(crate) fn has_slow_runs(&self) -> bool {
+        (self.faults.iter()).any(|entry| {
+            matches!(
+                entry.fault,
+                Fault::SlowCode { .. } | Fault::SlowReads { .. }
+            )
+        })
     }
 
     pub(crate) fn get_machine_count(&self) -> usize {

@@ -44,6 +44,20 @@ impl Cluster<'_> {
                     self.submit_timed_call(*index, call);
                 }
             }
+            Fault::Flip(path) | Fault::Reaction(path) if is_active => {
+                let is_flip = matches!(scheduled.fault, Fault::Flip(_));
+                for index in &scheduled.machine_indexes {
+                    let action = if is_flip { "flip" } else { "react" };
+                    let call = (self.generator).generate_coin_call(action, path, head.header.slot);
+                    if is_flip {
+                        self.checker.lock().draws.add_flip(call.id());
+                    }
+                    match self.services[*index].process {
+                        Some(_) => self.submit_timed_call(*index, call),
+                        None => self.unsent.push(call),
+                    }
+                }
+            }
             Fault::ExpectedHalt => self.checker.lock().is_halt_expected = is_active,
             _ => {}
         }
@@ -169,6 +183,19 @@ fn update_conditions(machine: &Machine, scheduled: &ScheduledFault, is_active: b
         Fault::SlowCpu { factor } => {
             conditions.transaction_time =
                 normal.transaction_time * if is_active { factor } else { 1 }
+        }
+        Fault::SlowCode { ns_per_fuel } => {
+            conditions.fuel_time = Duration::from_nanos(ns_per_fuel * u64::from(is_active))
+        }
+        Fault::SlowReads { read_us } => {
+            conditions.read_time = Duration::from_micros(read_us * u64::from(is_active))
+        }
+        Fault::CpuLimit {
+            quota_ms,
+            period_ms,
+        } => {
+            let limit = [quota_ms, period_ms].map(Duration::from_millis);
+            conditions.cpu_limit = is_active.then_some(limit.into())
         }
         Fault::SlowDisk { sync_ms } => {
             conditions.added_sync_latency = select_latency(sync_ms, Duration::ZERO)

@@ -17,6 +17,7 @@ use crate::checker::SharedChecker;
 use crate::client::{SubmissionLog, TransactionGenerator};
 use crate::machine::{Conditions, Disk, Machine};
 use crate::node_process::NodeProcess;
+use crate::observation::Monitor;
 use crate::runtime::{ProcessContext, SimulatedNetwork, WakeQueue, set_current_task};
 use crate::{DiskFault, Fault, Scenario, ScheduledFault};
 
@@ -76,7 +77,7 @@ impl<'a> Cluster<'a> {
         mut context: deterministic::Context,
         scenario: &'a Scenario,
         genesis: Arc<Genesis>,
-        checker: SharedChecker,
+        monitor: Monitor,
     ) -> Self {
         let wake_queue = Arc::<WakeQueue>::default();
         context.child("wakes").spawn({
@@ -92,12 +93,14 @@ impl<'a> Cluster<'a> {
                 transaction_time: Duration::from_micros(scenario.transaction_time_us),
                 ..Conditions::default()
             };
-            Arc::new(Machine::new(
+            let mut machine = Machine::new(
                 index,
                 context.child("machine"),
                 wake_queue.clone(),
                 conditions,
-            ))
+            );
+            machine.monitor = scenario.has_slow_runs().then(|| monitor.clone());
+            Arc::new(machine)
         };
         let machines: Vec<_> = (0..scenario.get_machine_count())
             .map(create_machine)
@@ -108,7 +111,7 @@ impl<'a> Cluster<'a> {
             context,
             scenario,
             genesis,
-            checker,
+            checker: monitor.checker,
             network: Arc::default(),
             machines,
             process_count: 0,

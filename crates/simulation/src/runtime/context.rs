@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::{Context, ready};
+use std::task::{Context, Waker, ready};
 use std::time::{Duration, SystemTime};
 
 use commonware_runtime::signal::Signal;
@@ -13,14 +13,15 @@ use commonware_runtime::{Clock, Error, Handle, Metrics, Name, Spawner, Superviso
 use rand::{TryCryptoRng, TryRng};
 
 use super::SimulatedNetwork;
-use crate::machine::{Machine, Resource, TaskKind};
+use super::task_thread::{TaskThread, TaskYield};
+use crate::machine::{Machine, TaskKind};
 
 /// The labels of the node's tasks that sync files.
 const DISK_BOUND_LABELS: [&str; 2] = ["committer", "checkpoints"];
+/// The label of the task that runs contracts.
+const EXECUTING_LABEL: &str = "ledger";
 
 thread_local! {
-    /// The transactions that the task being polled has executed.
-    static EXECUTED_COUNT: Cell<u32> = const { Cell::new(0) };
     static CURRENT_TASK: Cell<(usize, SystemTime)> = const { Cell::new((0, SystemTime::UNIX_EPOCH)) };
 }
 
@@ -29,9 +30,8 @@ pub(crate) fn get_current_task() -> (usize, SystemTime) {
     CURRENT_TASK.get()
 }
 
-/// Makes the current task's machine pay for `transaction_count` transactions after this poll.
-pub(crate) fn charge_execution(transaction_count: usize) {
-    EXECUTED_COUNT.set(EXECUTED_COUNT.get() + transaction_count as u32);
+fn has_label(context: &deterministic::Context, label: &str) -> bool {
+    context.name().label.rsplit('_').next() == Some(label)
 }
 
 /// Attributes the following events to `machine`.
@@ -69,15 +69,7 @@ impl Spawner for ProcessContext {
     }
 
     fn dedicated(self) -> Self {
-        let is_disk_bound = DISK_BOUND_LABELS.contains(
-            &self
-                .inner
-                .name()
-                .label
-                .rsplit('_')
-                .next()
-                .unwrap_or_default(),
-        );
+        let is_disk_bound = (DISK_BOUND_LABELS.iter()).any(|label| has_label(&self.inner, label));
         Self {
             task_kind: if is_disk_bound {
                 TaskKind::DiskBound
@@ -101,26 +93,44 @@ impl Spawner for ProcessContext {
             task_kind,
         } = self;
         inner.spawn(move |inner| {
+            let monitor = (machine.monitor.clone()).filter(|_| has_label(&inner, EXECUTING_LABEL));
             let mut task = Box::pin(create_task(Self::new(inner, machine.clone(), network)));
+            let task_machine = machine.clone();
+            let mut poll_task = move |poll_context: &mut Context<'_>| {
+                set_current_task(&task_machine);
+                let result = task.as_mut().poll(poll_context);
+                task_machine.finish_poll();
+                result
+            };
+            let mut resume_task: Box<dyn FnMut(&Waker) -> TaskYield<T> + Send> = match monitor {
+                Some(monitor) => {
+                    let machine = machine.clone();
+                    let install_monitor = move || monitor.install(Some(machine));
+                    let mut thread = TaskThread::spawn(install_monitor, poll_task);
+                    Box::new(move |waker| thread.resume_task(waker))
+                }
+                None => Box::new(move |waker| {
+                    TaskYield::Polled(poll_task(&mut Context::from_waker(waker)))
+                }),
+            };
             let (mut pause, mut waker) = (None, None);
             poll_fn(move |poll_context| {
                 let waker = waker
                     .get_or_insert_with(|| machine.wake_queue.wrap_waker(poll_context.waker()));
-                let poll_context = &mut Context::from_waker(waker);
+                let sleep_until = |time| Box::pin(machine.clock.sleep_until(time));
                 if pause.is_none() {
-                    let resume_time = machine.get_resume_time(task_kind);
-                    pause = resume_time.map(|time| Box::pin(machine.clock.sleep_until(time)));
+                    pause = machine.get_resume_time(task_kind).map(sleep_until);
                 }
-                if let Some(sleep) = &mut pause {
-                    ready!(sleep.as_mut().poll(poll_context));
-                    pause = None;
+                loop {
+                    if let Some(sleep) = &mut pause {
+                        ready!(sleep.as_mut().poll(&mut Context::from_waker(waker)));
+                        pause = None;
+                    }
+                    match resume_task(waker) {
+                        TaskYield::Polled(result) => return result,
+                        TaskYield::Suspended(end_time) => pause = Some(sleep_until(end_time)),
+                    }
                 }
-                set_current_task(&machine);
-                let result = task.as_mut().poll(poll_context);
-                let execution_time =
-                    machine.conditions.lock().transaction_time * EXECUTED_COUNT.take();
-                machine.occupy(Resource::Cpu, machine.clock.current(), execution_time);
-                result
             })
         })
     }
@@ -172,10 +182,7 @@ impl Metrics for ProcessContext {
 impl Clock for ProcessContext {
     /// A task that is executing transactions sees the time that they take.
     fn current(&self) -> SystemTime {
-        match EXECUTED_COUNT.get() {
-            0 => self.inner.current(),
-            count => self.inner.current() + self.machine.conditions.lock().transaction_time * count,
-        }
+        self.machine.get_task_time()
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {

@@ -4,8 +4,12 @@ mod blob;
 mod context;
 mod datagram;
 mod socket;
+mod task_thread;
 mod wake_queue;
+mod work;
 
-pub(crate) use context::{ProcessContext, charge_execution, get_current_task, set_current_task};
+pub(crate) use context::{ProcessContext, get_current_task, set_current_task};
 pub(crate) use socket::SimulatedNetwork;
+pub(crate) use task_thread::is_task_thread;
 pub(crate) use wake_queue::WakeQueue;
+pub(crate) use work::{charge_execution, get_work_times};

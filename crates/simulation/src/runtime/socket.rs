@@ -6,15 +6,18 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::BytesMut;
-use commonware_runtime::{Clock, Error, IoBuf, IoBufs, Listener, Network, Resolver, Sink, Stream};
+use commonware_runtime::{
+    Clock, Error, IoBuf, IoBufs, Listener, Network, Resolver, Sink, Spawner, Stream, Supervisor,
+};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
 use super::ProcessContext;
 use super::datagram::DatagramQueue;
-use crate::machine::Machine;
+use crate::machine::{Machine, Resource};
 
 const SEGMENT_BYTES: usize = 1_448;
+const BURST_BYTES: usize = 4 * SEGMENT_BYTES;
 
 type Connection = (SocketAddr, SimulatedSink, SimulatedStream);
 /// The indexes of a source machine and a destination machine.
@@ -67,6 +70,7 @@ impl SimulatedNetwork {
         let endpoints = [source.clone(), destination.clone()];
         let sink = SimulatedSink {
             packets: sender,
+            transmitter: None,
             reset_count: count_resets(&endpoints),
             endpoints,
         };
@@ -93,6 +97,8 @@ fn count_resets(endpoints: &[Arc<Machine>; 2]) -> u64 {
 
 pub(crate) struct SimulatedSink {
     packets: mpsc::UnboundedSender<(SystemTime, IoBuf)>,
+    /// Takes all bytes once either link has been limited.
+    transmitter: Option<mpsc::UnboundedSender<IoBuf>>,
     endpoints: [Arc<Machine>; 2],
     reset_count: u64,
 }
@@ -102,22 +108,54 @@ impl Sink for SimulatedSink {
         if count_resets(&self.endpoints) != self.reset_count {
             return Err(Error::SendFailed);
         }
-        let [source, destination] = &self.endpoints;
-        let bytes = bytes.into().coalesce();
-        let mut arrival_time = source.transfer_bytes(
-            destination,
-            bytes.len(),
-            source.draw_transit_time(destination),
-        );
-        // A retransmission takes a round trip, and holds up the bytes behind it.
-        if source.draw_packet_loss(bytes.len().div_ceil(SEGMENT_BYTES)) {
-            arrival_time +=
-                source.draw_transit_time(destination) + destination.draw_transit_time(source);
+        let is_limited =
+            |machine: &Arc<Machine>| machine.conditions.lock().link_kbit_per_second.is_some();
+        if self.transmitter.is_none() && self.endpoints.iter().any(is_limited) {
+            self.transmitter = Some(start_transmitter(
+                self.endpoints.clone(),
+                self.packets.clone(),
+            ));
         }
-        self.packets
-            .send((arrival_time, bytes))
-            .map_err(|_| Error::SendFailed)
+        let bytes = bytes.into().coalesce();
+        let is_open = match &self.transmitter {
+            Some(transmitter) => !self.packets.is_closed() && transmitter.send(bytes).is_ok(),
+            None => (self.packets.send(transmit_bytes(&self.endpoints, bytes))).is_ok(),
+        };
+        is_open.then_some(()).ok_or(Error::SendFailed)
     }
+}
+
+/// Puts `bytes` on the link, and returns them with their arrival time.
+fn transmit_bytes([source, destination]: &[Arc<Machine>; 2], bytes: IoBuf) -> (SystemTime, IoBuf) {
+    let transit_time = source.draw_transit_time(destination);
+    let mut arrival_time = source.transfer_bytes(destination, bytes.len(), transit_time);
+    // A retransmission takes a round trip, and holds up the bytes behind it.
+    if source.draw_packet_loss(bytes.len().div_ceil(SEGMENT_BYTES)) {
+        arrival_time +=
+            source.draw_transit_time(destination) + destination.draw_transit_time(source);
+    }
+    (arrival_time, bytes)
+}
+
+/// Returns an unlimited send buffer that is drained in bursts. The bytes of a large message arrive
+/// gradually, and the connections of a machine take turns on its uplink.
+fn start_transmitter(
+    endpoints: [Arc<Machine>; 2],
+    packets: mpsc::UnboundedSender<(SystemTime, IoBuf)>,
+) -> mpsc::UnboundedSender<IoBuf> {
+    let (sender, mut buffers) = mpsc::unbounded_channel::<IoBuf>();
+    (endpoints[0].clock.child("transmitter")).spawn(|clock| async move {
+        while let Some(bytes) = buffers.recv().await {
+            for start in (0..bytes.len()).step_by(BURST_BYTES) {
+                let burst = bytes.slice(start..bytes.len().min(start + BURST_BYTES));
+                if packets.send(transmit_bytes(&endpoints, burst)).is_err() {
+                    return;
+                }
+                (clock.sleep_until(endpoints[0].get_idle_time(Resource::Uplink))).await;
+            }
+        }
+    });
+    sender
 }
 
 pub(crate) struct SimulatedStream {

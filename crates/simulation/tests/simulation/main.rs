@@ -5,6 +5,7 @@ mod byzantine_producers;
 mod capacity;
 mod clock_steps;
 mod degraded_producers;
+mod draws;
 mod faults;
 mod followers;
 mod generated;

@@ -1,0 +1,38 @@
+;; A coin flip whose loss does the work that its arguments ask for. See `coin.rs`.
+;; Memory: 0 reserved fuel, 8 iterations, 16 reads, 20 events, 24 event bytes, 32 outcome, 40 key, 48 name.
+(module
+  (import "meterchain" "read_args" (func $read_args (param i32 i32) (result i32)))
+  (import "meterchain" "reserve_fuel" (func $reserve_fuel (param i64)))
+  (import "meterchain" "draw_random" (func $draw_random (param i32 i32)))
+  (import "meterchain" "get_row" (func $get_row (param i32 i32 i32 i32) (result i32)))
+  (import "meterchain" "set_row" (func $set_row (param i32 i32 i32 i32)))
+  (import "meterchain" "emit_event" (func $emit_event (param i32 i32 i32 i32)))
+  (memory 1)
+  (data (i32.const 48) "lost")
+  (func $run_losing_path (local $count i64)
+    (br_if 0 (i32.lt_u (i32.load8_u (i32.const 32)) (i32.const 128)))
+    (local.set $count (i64.load (i32.const 8)))
+    (loop
+      (br_if 0 (i64.gt_s (local.tee $count (i64.sub (local.get $count) (i64.const 1))) (i64.const 0))))
+    (local.set $count (i64.load32_u (i32.const 16)))
+    (block (loop
+      (br_if 1 (i64.eqz (local.get $count)))
+      (i64.store (i32.const 40) (local.tee $count (i64.sub (local.get $count) (i64.const 1))))
+      (drop (call $get_row (i32.const 40) (i32.const 8) (i32.const 64) (i32.const 8)))
+      (br 0)))
+    (local.set $count (i64.load32_u (i32.const 20)))
+    (block (loop
+      (br_if 1 (i64.eqz (local.get $count)))
+      (local.set $count (i64.sub (local.get $count) (i64.const 1)))
+      (call $emit_event (i32.const 48) (i32.const 4) (i32.const 64) (i32.load (i32.const 24)))
+      (br 0))))
+  (func (export "flip")
+    (drop (call $read_args (i32.const 0) (i32.const 28)))
+    (call $reserve_fuel (i64.load (i32.const 0)))
+    (call $draw_random (i32.const 32) (i32.const 1))
+    (call $set_row (i32.const 48) (i32.const 4) (i32.const 32) (i32.const 1))
+    (call $run_losing_path))
+  (func (export "react")
+    (drop (call $read_args (i32.const 0) (i32.const 28)))
+    (drop (call $get_row (i32.const 48) (i32.const 4) (i32.const 32) (i32.const 1)))
+    (call $run_losing_path)))

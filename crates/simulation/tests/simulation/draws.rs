@@ -1,0 +1,125 @@
+//! A player makes only a loss slow or large, in the hope that its view or its run is given up.
+
+use meterchain_simulation::Fault::{self, *};
+use meterchain_simulation::{LosingPath, Scenario};
+
+use crate::{assert_reached, run_checked};
+
+const FLIP_COUNT: u64 = 16;
+const PLAIN_FLIP: Fault = Flip(LosingPath::NONE);
+
+/// Returns a run in which all of 4 producers have `conditions`, and `calls` are sent together
+/// [`FLIP_COUNT`] times, in different phases of a slot.
+fn create_scenario(conditions: &[Fault], calls: &[Fault], interval_ms: u64) -> Scenario {
+    let duration_ms = 3_000 + (FLIP_COUNT + 1) * interval_ms;
+    let mut scenario = Scenario::new(1, 4, duration_ms);
+    for fault in conditions {
+        scenario.add_fault(0, duration_ms, 0..4, *fault);
+    }
+    for index in 0..FLIP_COUNT {
+        for (call, offset_ms) in calls.iter().zip(0..) {
+            let start_ms = 3_000 + index * (interval_ms + 29) + offset_ms;
+            scenario.add_fault(start_ms, 1, [0], *call);
+        }
+    }
+    scenario
+}
+
+/// Every flip must become final with the first draw that any leader made for it.
+#[track_caller]
+fn check_draws(scenario: &Scenario) {
+    let report = run_checked(scenario);
+    let [losses, wins, cancelled_losses, cancelled_wins] = [
+        "final_losses",
+        "final_wins",
+        "cancelled_losses",
+        "cancelled_wins",
+    ]
+    .map(|name| report.get_count(&format!("draws.{name}")));
+    assert!(
+        cancelled_losses + cancelled_wins == 0,
+        "cancelled draws: {cancelled_losses} losses and {cancelled_wins} wins in {:#?}",
+        report.counters
+    );
+    assert_eq!(losses + wins, FLIP_COUNT, "{:#?}", report.counters);
+    assert_reached(&report, "draws.final_losses", 1);
+}
+
+#[test]
+fn short_reads_cancel_no_draw() {
+    let flip = Flip(LosingPath::with_reads(400));
+    check_draws(&create_scenario(
+        &[SlowReads { read_us: 200 }],
+        &[flip],
+        1_000,
+    ));
+}
+
+#[test]
+#[should_panic(expected = "cancelled draws")]
+fn known_issue_slow_code_cancels_no_draw() {
+    let flip = Flip(LosingPath::with_fuel(60_000_000));
+    check_draws(&create_scenario(
+        &[SlowCode { ns_per_fuel: 8 }],
+        &[flip],
+        2_000,
+    ));
+}
+
+#[test]
+#[should_panic(expected = "cancelled draws")]
+fn known_issue_slow_reads_cancel_no_draw() {
+    let flip = Flip(LosingPath::with_reads(56));
+    check_draws(&create_scenario(
+        &[SlowReads { read_us: 50_000 }],
+        &[flip],
+        7_000,
+    ));
+}
+
+/// 4% of a core.
+const CPU_LIMIT: [Fault; 2] = [
+    SlowCode { ns_per_fuel: 1 },
+    CpuLimit {
+        quota_ms: 4,
+        period_ms: 100,
+    },
+];
+
+#[test]
+#[should_panic(expected = "cancelled draws")]
+fn known_issue_cpu_limit_cancels_no_draw() {
+    let flip = Flip(LosingPath::with_fuel(25_000_000));
+    check_draws(&create_scenario(&CPU_LIMIT, &[flip], 3_000));
+}
+
+#[test]
+#[should_panic(expected = "cancelled draws")]
+fn known_issue_later_call_under_a_cpu_limit_cancels_no_draw() {
+    let calls = [PLAIN_FLIP, Reaction(LosingPath::with_fuel(60_000_000))];
+    check_draws(&create_scenario(&CPU_LIMIT, &calls, 3_000));
+}
+
+#[test]
+#[should_panic(expected = "cancelled draws")]
+fn known_issue_large_receipt_on_a_thin_link_cancels_no_draw() {
+    let link = SlowLink {
+        kbit_per_second: 1_000,
+    };
+    let flip = Flip(LosingPath::with_events(240_000));
+    check_draws(&create_scenario(&[link], &[flip], 12_000));
+}
+
+#[test]
+#[should_panic(expected = "cancelled draws")]
+fn known_issue_burst_of_later_calls_on_a_thin_link_cancels_no_draw() {
+    let link = SlowLink {
+        kbit_per_second: 3_000,
+    };
+    let calls = [
+        &[PLAIN_FLIP][..],
+        &[Reaction(LosingPath::with_events(1_900)); 42],
+    ]
+    .concat();
+    check_draws(&create_scenario(&[link], &calls, 3_000));
+}
