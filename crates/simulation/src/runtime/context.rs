@@ -30,6 +30,8 @@ pub(crate) fn get_current_task() -> (usize, SystemTime) {
     CURRENT_TASK.get()
 }
 
+type TaskResumer<T> = Box<dyn FnMut(&Waker) -> TaskYield<T> + Send>;
+
 fn has_label(context: &deterministic::Context, label: &str) -> bool {
     context.name().label.rsplit('_').next() == Some(label)
 }
@@ -102,7 +104,7 @@ impl Spawner for ProcessContext {
                 task_machine.finish_poll();
                 result
             };
-            let mut resume_task: Box<dyn FnMut(&Waker) -> TaskYield<T> + Send> = match monitor {
+            let mut resume_task: TaskResumer<T> = match monitor {
                 Some(monitor) => {
                     let machine = machine.clone();
                     let install_monitor = move || monitor.install(Some(machine));

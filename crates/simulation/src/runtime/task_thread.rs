@@ -18,8 +18,10 @@ pub(super) enum TaskYield<T> {
     Suspended(SystemTime),
 }
 
+type Suspender = Box<dyn Fn(SystemTime)>;
+
 thread_local! {
-    static SUSPEND_POLL: RefCell<Option<Box<dyn Fn(SystemTime)>>> = const { RefCell::new(None) };
+    static SUSPEND_POLL: RefCell<Option<Suspender>> = const { RefCell::new(None) };
 }
 
 /// Returns whether the calling thread belongs to a [`TaskThread`].

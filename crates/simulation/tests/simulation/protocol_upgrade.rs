@@ -1,7 +1,7 @@
-//! The switch to protocol version 4. From version 1 it changes bills, receipts and the state root.
+//! The switch to the latest protocol version. From version 1 it changes bills, receipts and the state root.
 
 use meterchain_simulation::{DiskFault, Fault, Scenario};
-use meterchain_types::Rules;
+use meterchain_types::{PROTOCOL_VERSION, Rules};
 use rayon::prelude::*;
 
 use crate::{assert_reached, run_checked};
@@ -18,7 +18,7 @@ fn create_scenario(genesis_rules: &'static Rules, seed: u64) -> Scenario {
 
 #[test]
 fn upgrade_survives_restarts_before_during_and_after_the_switch() {
-    let cases = [Rules::V1, Rules::V2, Rules::V3]
+    let cases = [Rules::V1, Rules::V2, Rules::V3, Rules::V4]
         .into_par_iter()
         .flat_map(|rules| (0..12).into_par_iter().map(move |seed| (rules, seed)));
     cases.for_each(|(rules, seed)| {
@@ -38,7 +38,11 @@ fn upgrade_survives_restarts_before_during_and_after_the_switch() {
             &format!("chain.version_{}_blocks", rules.version),
             5,
         );
-        assert_reached(&report, "chain.version_4_blocks", 5);
+        assert_reached(
+            &report,
+            &format!("chain.version_{PROTOCOL_VERSION}_blocks"),
+            5,
+        );
     });
 }
 
@@ -53,6 +57,10 @@ fn empty_nodes_catch_up_across_the_switch() {
             scenario.add_fault(4_000, 8_000, [0], Fault::Crash(DiskFault::Wipe));
             let report = run_checked(&scenario);
             assert_reached(&report, "node.installed_snapshots", 1);
-            assert_reached(&report, "chain.version_4_blocks", 5);
+            assert_reached(
+                &report,
+                &format!("chain.version_{PROTOCOL_VERSION}_blocks"),
+                5,
+            );
         });
 }

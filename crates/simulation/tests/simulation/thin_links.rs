@@ -148,13 +148,8 @@ fn known_issue_large_calls_cost_no_slot_at_10_mbit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a large call costs slots on a thin link")]
-fn known_issue_large_calls_cost_no_slot_at_20_mbit() {
-    assert_eq!(
-        count_slots_missed_for_large_calls(7, 20_000),
-        0,
-        "known issue: a large call costs slots on a thin link"
-    );
+fn large_calls_cost_no_slot_at_20_mbit() {
+    assert_eq!(count_slots_missed_for_large_calls(7, 20_000), 0);
 }
 
 #[test]
