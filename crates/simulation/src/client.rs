@@ -22,6 +22,8 @@ use crate::scenario::PLAYER_COUNT;
 
 /// Longer than any run, so that only a transaction with a deliberately short lifetime expires.
 const LIFETIME_SLOTS: u64 = 400;
+/// Leaders can postpone a slow contract for minutes, which would outlast the check of the recovery.
+const COIN_LIFETIME_SLOTS: u64 = 60;
 const DEFAULT_MAX_CPU_US: u64 = 5_000;
 
 /// A contract, an action, its arguments and `max_cpu_us`.
@@ -110,7 +112,7 @@ impl TransactionGenerator {
     ) -> SignedTransaction {
         let player_index = self.rng.random_range(1..PLAYER_COUNT);
         let call = ("coin", action, path.encode_args(), 200_000);
-        self.sign_call(player_index, call, slot + LIFETIME_SLOTS)
+        self.sign_call(player_index, call, slot + COIN_LIFETIME_SLOTS)
     }
 
     /// Returns a call from the operator, who has no backlog.

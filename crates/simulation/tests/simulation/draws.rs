@@ -25,34 +25,28 @@ fn create_scenario(conditions: &[Fault], calls: &[Fault], interval_ms: u64) -> S
     scenario
 }
 
-/// Every flip must become final with the first draw that any leader made for it.
+/// Requires that each draw of a flip is final, and returns their number. Leaders may let the other
+/// flips expire.
 #[track_caller]
-fn check_draws(scenario: &Scenario) {
+fn check_draws(scenario: &Scenario) -> u64 {
     let report = run_checked(scenario);
-    let [losses, wins, cancelled_losses, cancelled_wins] = [
-        "final_losses",
-        "final_wins",
-        "cancelled_losses",
-        "cancelled_wins",
-    ]
-    .map(|name| report.get_count(&format!("draws.{name}")));
-    assert!(
-        cancelled_losses + cancelled_wins == 0,
-        "cancelled draws: {cancelled_losses} losses and {cancelled_wins} wins in {:#?}",
+    let get_count = |name| report.get_count(&format!("draws.{name}"));
+    let cancelled_counts = ["cancelled_losses", "cancelled_wins"].map(get_count);
+    assert_eq!(
+        cancelled_counts,
+        [0, 0],
+        "cancelled draws in {:#?}",
         report.counters
     );
-    assert_eq!(losses + wins, FLIP_COUNT, "{:#?}", report.counters);
     assert_reached(&report, "draws.final_losses", 1);
+    get_count("final_losses") + get_count("final_wins")
 }
 
 #[test]
 fn short_reads_cancel_no_draw() {
     let flip = Flip(LosingPath::with_reads(400));
-    check_draws(&create_scenario(
-        &[SlowReads { read_us: 200 }],
-        &[flip],
-        1_000,
-    ));
+    let scenario = create_scenario(&[SlowReads { read_us: 200 }], &[flip], 1_000);
+    assert_eq!(check_draws(&scenario), FLIP_COUNT);
 }
 
 #[test]
