@@ -89,17 +89,6 @@ export async function openTab(context: BrowserContext, url: string): Promise<Pag
   return page;
 }
 
-/** Returns a script after which the database `name` fails to open, as on a full disk. `originalOpen` undoes it. */
-export function createOpenFailureScript(name: string): string {
-  return `window.originalOpen = IDBFactory.prototype.open;
-    void (IDBFactory.prototype.open = function (name) {
-      if (name !== "${name}") return originalOpen.call(this, name);
-      const request = { error: new DOMException("Internal error opening backing store", "UnknownError") };
-      setTimeout(() => request.onerror());
-      return request;
-    })`;
-}
-
 export async function saveScreenshot(page: Page, name: string): Promise<void> {
   await page.screenshot({
     path: join(REPOSITORY, `target/screenshots/${name}.png`),

@@ -39,7 +39,10 @@ test.each([
   const { page } = await openExplorer("accounts/player0");
   await devnet.runCommand(`${command} arcade`);
   await expectText(getRows(page, "Sponsored usage")).toContain(message);
+  const { page: sponsorPage } = await openExplorer("accounts/arcade");
+  await sponsorPage.getByText(`It pays for nothing while ${message}`).waitFor();
   await devnet.runCommand(`${undoCommand} arcade`);
+  await sponsorPage.getByText("What it pays is charged to its own allowance").waitFor();
   await expectText(getRows(page, "Sponsored usage")).toContain("is available now");
 });
 

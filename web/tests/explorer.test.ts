@@ -105,6 +105,19 @@ test("an account shows its refill, when it can play again, and its paged history
   await saveScreenshot(page, "account-narrow");
 });
 
+test("the preset limit is the one that a client requests for the account's latest action", async () => {
+  await devnet.runCommand("account create carol --allowance-us 1000000");
+  const proxy = await FaultProxy.start(devnet.getUrl());
+  proxy.replacement = { path: /v1\/simulate/, fields: { suggested_max_cpu_us: 321 } };
+  const page = await openPage(browser, `${proxy.url}/explorer#/accounts/carol`);
+  await expectText(page.locator("output")).toContain("must be entered");
+  const arcade = await client.loadContract("arcade");
+  await arcade.callAction(await client.getDevnetSigner("carol"), "open_pack", { count: 5 });
+  await page.reload();
+  await page.getByText("now requests for arcade.open_pack").waitFor();
+  expect(await page.getByLabel("A limit of").inputValue()).toBe("321");
+});
+
 test("markup in arguments, events, rows and searches stays text", async () => {
   const text = "</pre><img src=x onerror=alert(1)><b>bold</b>";
   await deployEchoContract(devnet);

@@ -173,94 +173,16 @@ describe.each(BROWSER_NAMES)("in %s", (browserName) => {
     }
   });
 
-  test("a purchase stays pending if a crash has lost its entry in localStorage", async () => {
-    const { account, proxy, page } = await startGame();
-    proxy.droppedRequests = /v1\/transactions/;
-    proxy.paths.length = 0;
+  test("a frozen node is named while it keeps the buttons disabled", async () => {
+    const { proxy, page } = await startGame();
+    await getButton(page, "Open a pack").click({ trial: true });
+    proxy.heldRequests = /v1\/simulate/;
     await clickButton(page, "Open a pack");
-    await expect.poll(() => proxy.paths.some((path) => path.endsWith("/v1/transactions"))).toBe(true);
-    await page.evaluate(() => {
-      for (const key of Object.keys(localStorage))
-        if (/^meterchain\/(pending|call|backup)\//.test(key)) localStorage.removeItem(key);
-    });
-    await page.reload();
-    await page.getByText("Your pack is pending").waitFor();
-    proxy.droppedRequests = undefined;
-    await expectText(getField(page, "Items")).toBe("5");
-    expect(await listActions(account)).toEqual(["open_pack"]);
-  });
-
-  test("a refused transaction is not sent again if a crash has undone its removal from localStorage", async () => {
-    const proxy = await FaultProxy.start(devnet.getUrl());
-    const page = await openPage(browser, `${proxy.url}/explorer`);
-    const script = `(async () => {
-      const { Client } = await import("/client.js");
-      let entries;
-      const error = { code: "malformed", message: "", retryable: false, details: {} };
-      const client = new Client(location.origin, {
-        retryTimeoutMs: 60000,
-        async fetch(url, init) {
-          if (url.pathname !== "/v1/transactions") return fetch(url, init);
-          const result = entries ? { status: "expired" } : { status: "refused", error };
-          entries = { ...localStorage };
-          return Response.json({ results: [result] });
-        },
-      });
-      const [arcade, player] = [await client.loadContract("arcade"), await client.getDevnetSigner("player${playerCount++}")];
-      const { code } = await arcade.callAction(player, "roll", {}).catch((error) => error);
-      Object.assign(localStorage, entries);
-      return [code, await new Promise((onPending) => new Client(location.origin).watchTransactions({ onPending }))];
-    })()`;
-    expect(await page.evaluate(script)).toEqual(["malformed", []]);
-  });
-
-  test.each([
-    ["a crash has undone its removal from localStorage", "", "Object.assign(localStorage, entries)"],
-    ["a client of release 0.3.0 has removed it from localStorage", "localStorage.clear()", ""],
-  ])("a collected transaction is not pending again if %s", async (_, duringSubmission, afterReceipt) => {
-    const proxy = await FaultProxy.start(devnet.getUrl());
-    const page = await openPage(browser, `${proxy.url}/explorer`);
-    const script = `(async () => {
-      const { Client } = await import("/client.js");
-      let entries;
-      const client = new Client(location.origin, {
-        retryTimeoutMs: 60000,
-        fetch(url, init) {
-          if (url.pathname === "/v1/transactions") {
-            entries = { ...localStorage };
-            ${duringSubmission};
-          }
-          return fetch(url, init);
-        },
-      });
-      const arcade = await client.loadContract("arcade");
-      await arcade.callAction(await client.getDevnetSigner("player${playerCount++}"), "roll", {});
-      ${afterReceipt};
-      return new Promise((resolve) =>
-        new Client(location.origin).watchTransactions({ onPending: ({ length }) => resolve(length) }));
-    })()`;
-    expect(await page.evaluate(script)).toBe(0);
-  });
-
-  test("the removal of an executed transaction's backup is written through to the disk", async () => {
-    const proxy = await FaultProxy.start(devnet.getUrl());
-    const page = await openPage(browser, `${proxy.url}/explorer`);
-    const script = `(async () => {
-      const { Client } = await import("/client.js");
-      const [durabilities, { put }] = [[], IDBObjectStore.prototype];
-      IDBObjectStore.prototype.put = function (record) {
-        const { transaction } = this;
-        if ("removalTimeMs" in record)
-          transaction.addEventListener("complete", () => durabilities.push(transaction.durability));
-        return put.call(this, record);
-      };
-      const client = new Client(location.origin, { retryTimeoutMs: 60000 });
-      const arcade = await client.loadContract("arcade");
-      await arcade.callAction(await client.getDevnetSigner("player${playerCount++}"), "roll", {});
-      window.durabilities = durabilities;
-    })()`;
-    await page.evaluate(script);
-    await expect.poll(() => page.evaluate("durabilities")).toEqual(["strict"]);
+    const notice = page.getByText("The node is slow to answer");
+    await notice.waitFor();
+    proxy.heldRequests = undefined;
+    await getButton(page, "Open a pack").click({ trial: true });
+    await notice.waitFor({ state: "detached" });
   });
 
   test("without a quorum, the page is stale and settles its purchase afterwards", async () => {

@@ -27,6 +27,7 @@ import {
   saveScreenshot,
   signIn,
 } from "./browser.js";
+import { readRecords, readStorage } from "./storage.js";
 import { startProgram } from "./process.js";
 
 let devnet: Devnet;
@@ -87,7 +88,8 @@ test("a player opens packs and a chest with a session key, without WebCrypto", a
 
   await clickButton(page, "End session");
   await expect.poll(async () => (await client.getAccount("player1")).keys).toHaveLength(1);
-  await expect.poll(() => page.evaluate(() => localStorage.length)).toBe(0);
+  expect(await readStorage(page, "meterchain-game")).not.toContain("player1");
+  expect(await readRecords(page, "meterchain-calls")).toEqual([]);
 });
 
 async function findFreePorts(count: number): Promise<number[]> {

@@ -2,13 +2,13 @@
 
 import { readFile } from "node:fs/promises";
 
+import { Client, SecretKey } from "@meterchain/client";
 import type { Browser, Page } from "playwright-core";
-import { beforeAll, expect, test } from "vitest";
+import { beforeAll, describe, expect, test } from "vitest";
 
 import { BINARY, Devnet } from "../../sdk/typescript/tests/devnet.js";
 import {
   clickButton,
-  createOpenFailureScript,
   expectText,
   getButton,
   getField,
@@ -21,6 +21,17 @@ import {
 } from "./browser.js";
 import { startProgram } from "./process.js";
 import { FaultProxy } from "./proxy.js";
+import {
+  createFullDiskScript,
+  createOpenFailureScript,
+  DELETE_DATABASES_SCRIPT,
+  DENIAL_SCRIPT,
+  readStorage,
+  writeLegacyStorage,
+} from "./storage.js";
+
+const SIGN_UP_LABEL = "Create an account and play";
+const STORAGE_MESSAGE = "cannot read or save them";
 
 let devnet: Devnet;
 let browser: Browser;
@@ -28,7 +39,7 @@ let browser: Browser;
 beforeAll(async () => {
   devnet = await Devnet.start();
   // The tests share one address, which may create half of these accounts.
-  await devnet.runCommand("account set-role player1 --create-accounts 5000000 --actions-per-day 100");
+  await devnet.runCommand("account set-role player1 --create-accounts 5000000 --actions-per-day 200");
   return () => devnet.stop();
 });
 
@@ -42,10 +53,15 @@ function startService(): Promise<string> {
   return startProgram(devnet.directory, BINARY, args).waitForOutput(/http\S+(?=\/game)/);
 }
 
+async function openGame() {
+  const proxy = await FaultProxy.start(await startService());
+  return { proxy, page: await openPage(browser, `${proxy.url}/game`, PHONE_VIEWPORT) };
+}
+
 /** Signs up, and opens one pack. */
 async function startGuest() {
-  const page = await openPage(browser, `${await startService()}/game`, PHONE_VIEWPORT);
-  await clickButton(page, "Create an account and play");
+  const { page } = await openGame();
+  await clickButton(page, SIGN_UP_LABEL);
   await clickButton(page, "Open a pack");
   await expectText(getField(page, "Items")).toBe("5");
   return { page, name: await getField(page, "Player").innerText() };
@@ -60,19 +76,9 @@ async function saveKey(page: Page) {
   };
 }
 
-/** Replaces `localStorage` with `entries` while the game is closed. */
-async function reloadWithStorage(page: Page, entries: Record<string, unknown>): Promise<void> {
-  const url = page.url();
-  await page.goto(new URL("explorer", url).href);
-  await page.evaluate((values) => {
-    localStorage.clear();
-    Object.assign(localStorage, values);
-  }, entries);
-  await page.goto(url);
-}
-
-function openOtherDevice(): Promise<Page> {
-  return openPage(browser, `${devnet.getUrl()}/game`, PHONE_VIEWPORT);
+async function openOtherDevice(): Promise<Page> {
+  const proxy = await FaultProxy.start(devnet.getUrl());
+  return openPage(browser, `${proxy.url}/game`, PHONE_VIEWPORT);
 }
 
 test("a playing guest is asked to save the key, and continues with it on other devices", async () => {
@@ -81,6 +87,7 @@ test("a playing guest is asked to save the key, and continues with it on other d
   await expectText(notice).toContain(`Only this browser has the key of ${name}`);
   await saveScreenshot(page, "game-save-key");
   const keyFile = await saveKey(page);
+  await page.getByLabel("To confirm, choose the saved file").setInputFiles(keyFile);
   await notice.waitFor({ state: "detached" });
   const secret = keyFile.buffer.toString();
 
@@ -120,8 +127,8 @@ test("removing the key takes effect in every tab, even in one that has missed th
     await openTab(page.context(), page.url()),
     await openTab(page.context(), page.url()),
   ];
-  await sleepingTab.addInitScript(() =>
-    addEventListener("storage", (event) => event.stopImmediatePropagation()),
+  await sleepingTab.addInitScript(
+    'Object.defineProperty(BroadcastChannel.prototype, "onmessage", { set() {} })',
   );
   await sleepingTab.reload();
   const secret = (await saveKey(sleepingTab)).buffer.toString();
@@ -129,18 +136,16 @@ test("removing the key takes effect in every tab, even in one that has missed th
 
   page.once("dialog", (dialog) => void dialog.accept());
   await clickButton(page, "Remove the key");
-  await getButton(secondTab, "Create an account and play").waitFor();
+  await getButton(secondTab, SIGN_UP_LABEL).waitFor();
   expect(await getButton(secondTab, "Save the key").count()).toBe(0);
   expect(await sleepingTab.content()).not.toContain(secret);
-  const linkCount = await getButton(sleepingTab, "Save the key").evaluate((button: HTMLElement) => {
-    let clickCount = 0;
-    HTMLAnchorElement.prototype.click = () => {
-      clickCount++;
-    };
-    button.click();
-    return clickCount;
-  });
-  expect(linkCount).toBe(0);
+  await sleepingTab.evaluate(
+    "void (HTMLAnchorElement.prototype.click = () => (window.hasDownloaded = true))",
+  );
+  await clickButton(sleepingTab, "Save the key");
+  await getButton(sleepingTab, SIGN_UP_LABEL).waitFor();
+  expect(await sleepingTab.evaluate("window.hasDownloaded")).toBeUndefined();
+  expect(await readStorage(page, "meterchain-game")).not.toContain(secret);
 });
 
 test("the staff recover an account whose key is lost, with the command that the page shows", async () => {
@@ -150,6 +155,7 @@ test("the staff recover an account whose key is lost, with the command that the 
   await page.getByLabel("Guest name").fill(name);
   await clickButton(page, "I lost my key");
   const command = await page.locator("pre").innerText();
+  expect(command).toContain("--public-key mcpk1");
   expect(await page.evaluate(() => document.documentElement.scrollWidth)).toBe(PHONE_VIEWPORT.width);
   await saveScreenshot(page, "game-recovery");
   await devnet.runCommand(command.replace("meterchain ", "").replace("STAFF", "player2"));
@@ -168,12 +174,11 @@ test("the staff recover an account whose key is lost, with the command that the 
 
 test("a key that is loaded during a slow sign-up keeps its account", async () => {
   const guest = await startGuest();
-  const proxy = await FaultProxy.start(await startService());
-  const page = await openPage(browser, `${proxy.url}/game`);
-  await getButton(page, "Create an account and play").waitFor();
+  const { proxy, page } = await openGame();
+  await getButton(page, SIGN_UP_LABEL).waitFor();
   const keyFile = await saveKey(guest.page);
   proxy.heldRequests = /sign-up/;
-  await clickButton(page, "Create an account and play");
+  await clickButton(page, SIGN_UP_LABEL);
   await page.getByLabel("Choose your key file").setInputFiles(keyFile);
   await expectText(getField(page, "Player")).toBe(guest.name);
   const response = page.waitForResponse(/sign-up/);
@@ -208,7 +213,8 @@ test("during a recovery, a sign-in by name waits for the staff, and a saved key 
   await signIn(page, name);
   const notice = page.getByRole("region", { name: "Account key" });
   await notice.waitFor();
-  await saveKey(page);
+  const keyFile = await saveKey(page);
+  await page.getByLabel("To confirm, choose the saved file").setInputFiles(keyFile);
   await notice.waitFor({ state: "detached" });
 });
 
@@ -220,276 +226,86 @@ test("part of a secret key is not sent as an account's name", async () => {
   expect(proxy.paths.join()).not.toContain("ab12");
 });
 
-test("the game explains that the browser denies it storage", async () => {
-  const page = await openOtherDevice();
-  await page.addInitScript(() =>
-    Object.defineProperty(window, "localStorage", {
-      get() {
-        throw new DOMException("denied", "SecurityError");
-      },
-    }),
-  );
+test("a key does not count as saved after a refused download, or with another key's file", async () => {
+  const { page } = await startGuest();
+  await page.evaluate("void (HTMLAnchorElement.prototype.click = () => (window.hasDownloaded = true))");
+  await clickButton(page, "Save the key");
+  await page.waitForFunction("window.hasDownloaded");
   await page.reload();
-  await page.getByText("Allow site data").waitFor();
+  await getField(page, "Player").waitFor();
+  expect(await page.getByRole("region", { name: "Account key" }).count()).toBe(1);
+
+  const otherFile = { ...(await saveKey(page)), buffer: Buffer.from(SecretKey.generate().toHex()) };
+  await page.getByLabel("To confirm, choose the saved file").setInputFiles(otherFile);
+  await page.getByText("That file does not hold the key").waitFor();
+  expect(await page.evaluate(() => document.documentElement.scrollWidth)).toBe(PHONE_VIEWPORT.width);
+  await saveScreenshot(page, "game-confirm-key");
 });
 
-test("a guest whose key a crash has lost from localStorage gets the same account, unless it was removed", async () => {
-  const { page, name } = await startGuest();
-  await page.evaluate(() => localStorage.clear());
-  await page.reload();
-  await clickButton(page, `Continue as ${name}`);
-  expect(await getField(page, "Player").innerText()).toBe(name);
+test("two tabs that sign up at once create one account", async () => {
+  const { page } = await openGame();
+  const tabs = [page, await openTab(page.context(), page.url())];
+  const publicKeys: string[] = [];
+  for (const tab of tabs) {
+    tab.on("request", (request) => {
+      if (request.method() === "POST" && request.url().endsWith("/sign-up"))
+        publicKeys.push(request.postData() ?? "");
+    });
+    await getButton(tab, SIGN_UP_LABEL).evaluate((button: HTMLElement) => {
+      const channel = Object.assign(new BroadcastChannel("click"), { onmessage: () => button.click() });
+      Object.assign(window, { channel });
+    });
+  }
+  await page.evaluate(() => new BroadcastChannel("click").postMessage(null));
+  for (const tab of tabs) await getField(tab, "Player").waitFor();
+  expect(new Set(publicKeys).size).toBe(1);
+});
 
-  await clickButton(page, "End session");
-  page.once("dialog", (dialog) => void dialog.accept());
-  await clickButton(page, "Remove the key");
-  await clickButton(page, "Create an account and play");
+test("the key is in one store, and does not return once that is deleted", async () => {
+  const { page, name } = await startGuest();
+  expect(await page.evaluate(() => localStorage.length)).toBe(0);
+  await page.evaluate(DELETE_DATABASES_SCRIPT);
+  await page.reload();
+  await clickButton(page, SIGN_UP_LABEL);
   expect(await getField(page, "Player").innerText()).not.toBe(name);
 });
 
-test("a removed key stays removed if a crash has brought it back into localStorage", async () => {
-  const proxy = await FaultProxy.start(await startService());
-  const page = await openPage(browser, `${proxy.url}/game`);
-  await clickButton(page, "Create an account and play");
-  await clickButton(page, "End session");
-  await getButton(page, "Remove the key").waitFor();
-  const entries = await page.evaluate(() => Object.fromEntries(Object.entries<unknown>(localStorage)));
-  page.once("dialog", (dialog) => void dialog.accept());
-  await clickButton(page, "Remove the key");
-  await getButton(page, "Create an account and play").waitFor();
-  await page.evaluate((values) => void Object.assign(localStorage, values), entries);
-  const tab = await openTab(page.context(), page.url());
-  await getButton(tab, "Start session").waitFor();
-  expect(
-    await tab.evaluate(() => Object.keys(localStorage).filter((key) => key.includes("/guest/"))),
-  ).toEqual([]);
-});
-
-test("a crash that brings back an earlier guest's key and session leaves the later guest's key", async () => {
-  const { page } = await startGuest();
-  const entries = await page.evaluate(() => Object.fromEntries(Object.entries<unknown>(localStorage)));
-  page.on("dialog", (dialog) => void dialog.accept());
-  for (const label of ["End session", "Remove the key", "Create an account and play"])
-    await clickButton(page, label);
-  const laterName = await getField(page, "Player").innerText();
-  await reloadWithStorage(page, entries);
-  const button = page.getByRole("button", { name: /Create an account|Continue as|End session/ });
-  expect(await button.innerText()).toBe(`Continue as ${laterName}`);
-  await button.click();
-  expect(await getField(page, "Player").innerText()).toBe(laterName);
-});
-
-test.each(["Save the key", "Remove the key"])(
-  "%s of an earlier guest that a crash has brought back restores the later guest's key",
-  async (buttonLabel) => {
-    const { page, name } = await startGuest();
-    page.on("dialog", (dialog) => void dialog.accept());
-    await clickButton(page, "End session");
-    await getButton(page, "Remove the key").waitFor();
-    const entries = await page.evaluate(() => Object.fromEntries(Object.entries<unknown>(localStorage)));
-    for (const label of ["Remove the key", "Create an account and play"]) await clickButton(page, label);
-    const laterName = await getField(page, "Player").innerText();
-    await clickButton(page, "End session");
-    await getButton(page, `Continue as ${laterName}`).waitFor();
-    // The page outlives the process that holds `localStorage`.
-    const tab = await openTab(page.context(), new URL("explorer", page.url()).href);
-    await tab.evaluate((values) => void Object.assign(localStorage, values), entries);
-    await getButton(page, `Continue as ${name}`).waitFor();
-    await clickButton(page, buttonLabel);
-    await getButton(page, `Continue as ${laterName}`).waitFor();
-    await reloadWithStorage(page, {});
-    await clickButton(page, `Continue as ${laterName}`);
-    await expectText(getField(page, "Player")).toBe(laterName);
-  },
-);
-
-test("removing a key whose backup has failed does not bring back the key that it replaced", async () => {
-  const [{ page, name }, other] = [await startGuest(), await startGuest()];
-  page.on("dialog", (dialog) => void dialog.accept());
-  for (const guestPage of [page, other.page]) {
-    await clickButton(guestPage, "End session");
-    await getButton(guestPage, "Remove the key").waitFor();
-  }
-  // `localStorage` has the later key, and the backup still has the earlier one.
-  const entries = await other.page.evaluate(() => Object.fromEntries(Object.entries<unknown>(localStorage)));
-  const tab = await openTab(page.context(), new URL("explorer", page.url()).href);
-  await tab.evaluate((values) => void Object.assign(localStorage, values), entries);
-  await getButton(page, `Continue as ${other.name}`).waitFor();
-  await clickButton(page, "Remove the key");
-  await expect.poll(() => page.evaluate(() => Object.keys(localStorage).join())).not.toContain("key");
-  await reloadWithStorage(page, {});
-  await clickButton(page, "Create an account and play");
-  expect([name, other.name]).not.toContain(await getField(page, "Player").innerText());
-});
-
-test("a key whose backup was written late replaces the earlier key that a crash has brought back", async () => {
-  const [{ page }, other] = [await startGuest(), await startGuest()];
-  const readEntries = async (guestPage: Page) => {
-    await clickButton(guestPage, "End session");
-    await getButton(guestPage, "Remove the key").waitFor();
-    return guestPage.evaluate(() => Object.fromEntries(Object.entries<unknown>(localStorage)));
-  };
-  const earlierEntries = await readEntries(page);
-  await reloadWithStorage(page, await readEntries(other.page));
-  await saveKey(page);
-  // The question follows a read of the backup, and so its write.
-  const question = page.waitForEvent("dialog").then((dialog) => dialog.dismiss());
-  await page.getByLabel("Guest name").fill(other.name);
-  await clickButton(page, "I lost my key");
-  await question;
-  await reloadWithStorage(page, earlierEntries);
-  expect(await page.getByRole("button", { name: "Continue as" }).innerText()).toBe(
-    `Continue as ${other.name}`,
-  );
-});
-
-test("the backup does not replace a key that a page of release 0.3.0 has stored", async () => {
-  const [{ page }, other] = [await startGuest(), await startGuest()];
-  await clickButton(other.page, "End session");
-  await reloadWithStorage(
-    page,
-    await other.page.evaluate(() => Object.fromEntries(Object.entries<unknown>(localStorage))),
-  );
-  await clickButton(page, `Continue as ${other.name}`);
-  expect(await getField(page, "Player").innerText()).toBe(other.name);
-});
-
-test.each(["a page of release 0.3.0 removes it", "the removal of its backup fails"])(
-  "a removed key stays removed if %s",
-  async (cause) => {
-    const { page } = await startGuest();
-    await clickButton(page, "End session");
-    const secret = await page.evaluate(
-      () => Object.entries<string>(localStorage).find(([key]) => key.endsWith("/guest/key"))?.[1] ?? "",
-    );
-    if (cause.includes("0.3.0"))
-      await page.evaluate(() => {
-        for (const key of Object.keys(localStorage))
-          if (/\/guest\/(key|account|state)$/.test(key)) localStorage.removeItem(key);
-      });
-    else {
-      await page.evaluate("void (IDBObjectStore.prototype.put = function () { this.transaction.abort(); })");
-      page.once("dialog", (dialog) => void dialog.accept());
-      await clickButton(page, "Remove the key");
-      await getButton(page, "Create an account and play").waitFor();
-    }
-    // The second load would restore a backup that the first had only ignored.
-    for (let loadCount = 0; loadCount < 2; loadCount++) {
-      await page.reload();
-      await getButton(page, "Start session").waitFor();
-      expect(await page.evaluate(() => JSON.stringify(localStorage))).not.toContain(secret);
-    }
-  },
-);
-
-test.fails("known issue: a key returns after localStorage.clear()", async () => {
-  const { page } = await startGuest();
-  await reloadWithStorage(page, {});
-  await getButton(page, "Start session").waitFor();
-  expect(await page.evaluate(() => Object.keys(localStorage).join())).not.toContain("/guest/key");
-});
-
-test("no account is created until the backup of its key is written", async () => {
-  const proxy = await FaultProxy.start(await startService());
-  const page = await openPage(browser, `${proxy.url}/game`, PHONE_VIEWPORT);
-  await page.evaluate(`window.originalPut = IDBObjectStore.prototype.put;
-    void (IDBObjectStore.prototype.put = function () { this.transaction.abort(); })`);
-  await clickButton(page, "Create an account and play");
-  const result = page.getByRole("alert").or(getField(page, "Player"));
-  expect(await result.first().innerText()).toContain("cannot save the account's key");
-  await page.evaluate("void (IDBObjectStore.prototype.put = originalPut)");
-  await clickButton(page, "Create an account and play");
+test("no account is created until its key is on disk", async () => {
+  const { proxy, page } = await openGame();
+  await getButton(page, SIGN_UP_LABEL).waitFor();
+  await page.evaluate(createFullDiskScript());
+  proxy.paths.length = 0;
+  await clickButton(page, SIGN_UP_LABEL);
+  await expectText(page.getByRole("alert")).toContain(STORAGE_MESSAGE);
+  expect(proxy.paths).not.toContain("/sign-up");
+  await page.evaluate("isDiskFull = false");
+  await clickButton(page, SIGN_UP_LABEL);
   await getField(page, "Player").waitFor();
 });
 
-test("a recovery whose key has no backup fails, and leaves the previous key", async () => {
+test("on a full disk, a sign-out, a recovery and a removal fail visibly and change nothing", async () => {
   const [{ page, name }, other] = [await startGuest(), await startGuest()];
   page.on("dialog", (dialog) => void dialog.accept());
+  await page.evaluate(createFullDiskScript());
+  await clickButton(page, "End session");
+  await page.getByText(STORAGE_MESSAGE).waitFor();
+  await page.evaluate("isDiskFull = false");
   await clickButton(page, "End session");
   await page.getByLabel("Guest name").fill(other.name);
-  await page.evaluate("void (IDBObjectStore.prototype.put = function () { this.transaction.abort(); })");
-  await clickButton(page, "I lost my key");
-  await expectText(page.getByRole("alert")).toContain("cannot save the account's key");
-  await page.locator("pre").waitFor({ state: "detached" });
+  await page.evaluate("isDiskFull = true");
+  for (const [index, label] of ["I lost my key", "Remove the key"].entries()) {
+    await clickButton(page, label);
+    await expect.poll(() => page.getByText(STORAGE_MESSAGE).count()).toBe(index + 1);
+  }
   await page.reload();
   await clickButton(page, `Continue as ${name}`);
   await expectText(getField(page, "Player")).toBe(name);
 });
 
-test.each([true, false])(
-  "a removal whose write fails shows an error, and is repeated until a crash cannot undo it (public key stored: %s)",
-  async (hasPublicKey) => {
-    const { page } = await startGuest();
-    page.on("dialog", (dialog) => void dialog.accept());
-    await clickButton(page, "End session");
-    await getButton(page, "Remove the key").waitFor();
-    // Release 0.3.0 stored no public key.
-    if (!hasPublicKey)
-      await page.evaluate(() => {
-        for (const key of Object.keys(localStorage))
-          if (key.endsWith("/guest/public-key")) localStorage.removeItem(key);
-      });
-    const entries = await page.evaluate(() => Object.entries<unknown>(localStorage));
-    await page.evaluate(`window.originalPut = IDBObjectStore.prototype.put;
-    void (IDBObjectStore.prototype.put = function () { this.transaction.abort(); })`);
-    await clickButton(page, "Remove the key");
-    await expectText(page.getByRole("alert")).toContain("not removed yet");
-    await page.evaluate("void (IDBObjectStore.prototype.put = originalPut)");
-    await page.getByRole("alert").waitFor({ state: "detached" });
-    await reloadWithStorage(page, Object.fromEntries(entries));
-    await getButton(page, "Create an account and play").waitFor();
-  },
-);
-
-/** Returns a page whose backup has the key of `name`, and whose `localStorage` has only one that release 0.3.0 stored. */
-async function startGuestWithEarlierKey() {
-  const [{ page, name }, earlier] = [await startGuest(), await startGuest()];
-  const entries = await earlier.page.evaluate(() => Object.entries<unknown>(localStorage));
-  await reloadWithStorage(
-    page,
-    Object.fromEntries(entries.filter(([key]) => /\/guest\/(key|account|state)$/.test(key))),
-  );
-  await getButton(page, `Continue as ${earlier.name}`).waitFor();
-  return { page, name, earlierName: earlier.name };
-}
-
-test("saving and removing a key of release 0.3.0 that a crash has brought back restores the later guest's key", async () => {
-  const { page, name } = await startGuestWithEarlierKey();
-  page.on("dialog", (dialog) => void dialog.accept());
-  await saveKey(page);
-  await clickButton(page, "Remove the key");
-  await getButton(page, `Continue as ${name}`).click();
-  await expectText(getField(page, "Player")).toBe(name);
-});
-
-test("the question before replacing a key of release 0.3.0 names the later guest of the backup too", async () => {
-  const { page, name, earlierName } = await startGuestWithEarlierKey();
-  await page.getByLabel("Guest name").fill(earlierName);
-  const question = page
-    .waitForEvent("dialog")
-    .then((dialog) => dialog.dismiss().then(() => dialog.message()));
-  await clickButton(page, "I lost my key");
-  expect(await question).toContain(`the key of ${earlierName} and of ${name}`);
-});
-
-test("a new account does not overwrite a backup that was unreadable when the page loaded", async () => {
-  const { page, name } = await startGuest();
-  await page.addInitScript(createOpenFailureScript("meterchain-guest-keys"));
-  await reloadWithStorage(page, {});
-  const result = page.getByRole("alert").or(getField(page, "Player")).first();
-  await clickButton(page, "Create an account and play");
-  expect(await result.innerText()).toContain("cannot save the account's key");
-  await page.evaluate("void (IDBFactory.prototype.open = originalOpen)");
-  await clickButton(page, "Create an account and play");
-  await clickButton(page, `Continue as ${name}`);
-  await expectText(getField(page, "Items")).toBe("5");
-});
-
-test("a loaded key replaces one that only the backup has only after a confirmation", async () => {
+test("a loaded key replaces another only after a confirmation", async () => {
   const [{ page, name }, other] = [await startGuest(), await startGuest()];
   await clickButton(page, "End session");
   await page.getByLabel("Saved key").fill((await saveKey(other.page)).buffer.toString());
-  await page.evaluate(() => localStorage.clear());
   const question = page
     .waitForEvent("dialog")
     .then((dialog) => dialog.dismiss().then(() => dialog.message()));
@@ -497,4 +313,127 @@ test("a loaded key replaces one that only the backup has only after a confirmati
   expect(await question).toContain(`This replaces the key of ${name}`);
   await clickButton(page, `Continue as ${name}`);
   await expectText(getField(page, "Player")).toBe(name);
+});
+
+describe("what an earlier release has stored", () => {
+  const guests = { ann: SecretKey.generate(), bob: SecretKey.generate() };
+  type Name = keyof typeof guests;
+
+  interface LegacyStorage {
+    /** The guest in `localStorage`, and the one whose public key is there. */
+    local?: Name;
+    latest?: Name;
+    /** The guest in the backup, and the one that it lists as removed. */
+    backup?: Name;
+    removed?: Name;
+  }
+
+  async function storeGuests(page: Page, { local, latest, backup, removed }: LegacyStorage, fields = {}) {
+    const id = (await new Client(devnet.urls).getChain()).chain_id;
+    const getFields = (name: Name | undefined) =>
+      name && { key: guests[name].toHex(), account: `guest-${name}`, state: "saved" };
+    const entries = Object.entries<string>({
+      ...getFields(local),
+      ...(latest && { "public-key": guests[latest].publicKey }),
+      ...fields,
+    }).map(([field, text]) => [`meterchain/${id}/guest/${field}`, text] as const);
+    const record = {
+      id,
+      ...getFields(backup),
+      removedPublicKeys: removed ? [guests[removed].publicKey] : [],
+    };
+    await writeLegacyStorage(
+      page,
+      Object.fromEntries(entries),
+      (backup ?? removed) ? { "guest-keys": [record] } : {},
+    );
+  }
+
+  async function listGuests(page: Page): Promise<string[]> {
+    await page.reload();
+    await getButton(page, "Start session").waitFor();
+    const labels = await page.getByRole("button", { name: /^(Continue as|Switch to)/ }).allInnerTexts();
+    return labels.map((label) => label.replace(/.*guest-/, ""));
+  }
+
+  test.each<[string, LegacyStorage, Name[]]>([
+    ["a key of release 0.3.0", { local: "ann" }, ["ann"]],
+    ["a key of release 0.4.0", { local: "ann", latest: "ann", backup: "ann" }, ["ann"]],
+    ["a key that a crash has lost from localStorage", { backup: "ann" }, ["ann"]],
+    ["a key beside the backup of another", { local: "ann", backup: "bob" }, ["ann", "bob"]],
+    ["a key whose backup has failed", { local: "ann", latest: "ann", backup: "bob" }, ["ann", "bob"]],
+    [
+      "a replaced key that a crash has brought back",
+      { local: "ann", latest: "ann", backup: "bob", removed: "ann" },
+      ["bob"],
+    ],
+    ["a removed key that a crash has brought back", { local: "ann", latest: "ann", removed: "ann" }, []],
+    ["a removed key whose backup has stayed", { latest: "ann", backup: "ann" }, []],
+  ])("is imported once: %s", async (_, storage, expectedNames) => {
+    const page = await openOtherDevice();
+    page.on("dialog", (dialog) => void dialog.accept());
+    await getButton(page, "Start session").waitFor();
+    await storeGuests(page, storage);
+    expect(await listGuests(page)).toEqual(expectedNames);
+    expect(await readStorage(page, "meterchain-guest-keys")).toBe("[[],{}]");
+    for (const name of expectedNames) {
+      await getButton(page, `Continue as guest-${name}`).waitFor();
+      expect((await saveKey(page)).buffer.toString()).toBe(guests[name].toHex());
+      await clickButton(page, "Remove the key");
+      await getButton(page, `Continue as guest-${name}`).waitFor({ state: "detached" });
+    }
+    // A crash undoes the removal of the source.
+    await storeGuests(page, storage);
+    expect(await listGuests(page)).toEqual([]);
+  });
+
+  test.each([
+    ["the browser lacks IndexedDB", DENIAL_SCRIPT],
+    ["the disk is full", createFullDiskScript()],
+    ["the backup is unreadable", createOpenFailureScript("meterchain-guest-keys")],
+  ])("stays there and can be saved if %s", async (_, script) => {
+    const page = await openOtherDevice();
+    await getButton(page, "Start session").waitFor();
+    await storeGuests(page, { local: "ann" });
+    await page.addInitScript(script);
+    await page.reload();
+    await expectText(page.getByRole("alert")).toContain(STORAGE_MESSAGE);
+    const [download] = await Promise.all([
+      page.waitForEvent("download"),
+      clickButton(page, "Save the key of guest-ann"),
+    ]);
+    expect(await readFile(await download.path(), "utf8")).toBe(guests.ann.toHex());
+    expect(await listGuests(await openTab(page.context(), page.url()))).toEqual(["ann"]);
+  });
+
+  test("continues a sign-up that had no answer, and a key that an open page stores later is kept too", async () => {
+    const { page } = await openGame();
+    await getButton(page, SIGN_UP_LABEL).waitFor();
+    const key = SecretKey.generate();
+    await storeGuests(page, {}, { key: key.toHex() });
+    await clickButton(page, SIGN_UP_LABEL);
+    const name = key.publicKey.slice(0, 12);
+    await expectText(getField(page, "Player")).toBe(`guest-${name}`);
+    await clickButton(page, "End session");
+    await getButton(page, "Remove the key").waitFor();
+    await storeGuests(page, { local: "bob" });
+    expect(await listGuests(page)).toEqual([name, "bob"]);
+    await clickButton(page, "Switch to guest-bob");
+    await getButton(page, "Continue as guest-bob").waitFor();
+  });
+
+  test.each([false, true])("includes the session, unless it has ended (%s)", async (hasEnded) => {
+    const client = new Client(devnet.urls);
+    const { keys } = await client.createSession(await client.getDevnetSigner("player4"), "arcade");
+    const [page, id] = [await openOtherDevice(), (await client.getChain()).chain_id];
+    await getButton(page, "Start session").waitFor();
+    await writeLegacyStorage(
+      page,
+      { [`meterchain/${id}/arcade/session`]: `player4 ${keys[0].toHex()}` },
+      { "ended-sessions": [{ id, publicKeys: hasEnded ? [keys[0].publicKey] : [] }] },
+    );
+    await page.reload();
+    const button = page.getByRole("button", { name: /^(Start|End) session/ });
+    expect(await button.innerText()).toBe(hasEnded ? "Start session" : "End session");
+  });
 });

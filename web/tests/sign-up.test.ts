@@ -20,6 +20,7 @@ import {
 } from "./browser.js";
 import { startProgram } from "./process.js";
 import { FaultProxy } from "./proxy.js";
+import { readStorage } from "./storage.js";
 
 const SIGN_UP_LABEL = "Create an account and play";
 
@@ -85,7 +86,7 @@ test("a new player signs up in one click, plays, and returns to the same account
   page.once("dialog", (dialog) => void dialog.accept());
   await clickButton(page, "Remove the key");
   await getButton(page, SIGN_UP_LABEL).waitFor();
-  await expect.poll(() => page.evaluate(() => localStorage.length)).toBe(0);
+  expect(await readStorage(page, "meterchain-game")).not.toContain(name);
 });
 
 test("the steps in docs/guide/explorer.md start a service", async () => {

@@ -1,496 +1,283 @@
 /** What a browser's tabs share: its storage and its connections. */
 
+import { Client, type SignedTransaction } from "@meterchain/client";
 import type { Browser, Page } from "playwright-core";
-import { beforeAll, expect, test } from "vitest";
+import { beforeAll, describe, expect, test } from "vitest";
 
 import { raceTimeout } from "../../sdk/typescript/src/timers.js";
 import { Devnet } from "../../sdk/typescript/tests/devnet.js";
-import {
-  clickButton,
-  createOpenFailureScript,
-  getButton,
-  getField,
-  launchBrowser,
-  openPage,
-  openTab,
-  signIn,
-} from "./browser.js";
+import { BROWSER_NAMES, launchBrowser, openPage, openTab } from "./browser.js";
 import { FaultProxy } from "./proxy.js";
+import {
+  createFullDiskScript,
+  createOpenFailureScript,
+  DELETE_DATABASES_SCRIPT,
+  DENIAL_SCRIPT,
+  readRecords,
+  readStorage,
+  writeLegacyStorage,
+} from "./storage.js";
+
+const IS_TRANSACTION = `method === "put" && record.text.includes('"transaction"')`;
 
 let devnet: Devnet;
-let browser: Browser;
+let client: Client;
+let playerCount = 0;
 
 beforeAll(async () => {
-  [devnet, browser] = await Promise.all([Devnet.start(), launchBrowser("chromium")]);
-  return () => Promise.all([devnet.stop(), browser.close()]);
+  devnet = await Devnet.start("--producers 1 --accounts 80");
+  client = new Client(devnet.urls, { retryTimeoutMs: 60_000 });
+  return () => devnet.stop();
 });
 
-test("an ended session stays ended if a crash has brought it back into localStorage", async () => {
-  const proxy = await FaultProxy.start(devnet.getUrl());
-  const page = await openPage(browser, `${proxy.url}/game`);
-  await signIn(page, "player0");
-  await getField(page, "Coins").waitFor();
-  const entries = await page.evaluate(() => Object.fromEntries(Object.entries<unknown>(localStorage)));
-  // The key stays valid, as for an account whose full key the page lacks.
-  proxy.droppedRequests = /v1\/transactions/;
-  await clickButton(page, "End session");
-  await getButton(page, "Start session").waitFor();
-  await page.evaluate((values) => void Object.assign(localStorage, values), entries);
-  const tab = await openTab(page.context(), page.url());
-  expect(await tab.getByRole("button", { name: /^(Start|End) session/ }).innerText()).toBe("Start session");
-});
+describe.each(BROWSER_NAMES)("in %s", (browserName) => {
+  let browser: Browser;
 
-test("a call has a backup after the browser has closed the connections to IndexedDB", async () => {
-  const proxy = await FaultProxy.start(devnet.getUrl());
-  const page = await openPage(browser, `${proxy.url}/explorer`);
-  const script = `(async () => {
-    const { Client } = await import("/client.js");
-    const [databases, { put }] = [[], IDBObjectStore.prototype];
-    IDBObjectStore.prototype.put = function (record) {
-      if ("callId" in record) databases.push(this.transaction.db);
-      return put.call(this, record);
-    };
-    const client = new Client(location.origin, { retryTimeoutMs: 60000 });
-    const [arcade, player] = [await client.loadContract("arcade"), await client.getDevnetSigner("player1")];
-    await arcade.callAction(player, "roll", {});
-    databases[0].close();
-    await arcade.callAction(player, "roll", {});
-    return databases.length;
-  })()`;
-  expect(await page.evaluate(script)).toBe(2);
-});
+  beforeAll(async () => {
+    browser = await launchBrowser(browserName);
+    return () => browser.close();
+  });
 
-test("eight feeds over HTTP/1.1 leave a connection for the reads of their consumers", async () => {
-  const proxy = await FaultProxy.start(devnet.getUrl());
-  proxy.refusesUpgrades = true;
-  const page = await openPage(browser, `${proxy.url}/explorer`);
-  const script = `(async () => {
-    const { Client } = await import("/client.js");
-    const client = new Client(location.origin, { retryTimeoutMs: 60000 });
-    const fromHeight = (await client.getStatus()).final_height;
-    return Promise.all(Array.from({ length: 8 }, async () => {
-      const offsets = [];
-      for await (const { height } of client.subscribeBlockSummaries({ fromHeight })) {
-        if (offsets.push(height - fromHeight) === 4) return offsets;
-        if (offsets.length === 2) await client.getAccount("player2");
-      }
-    }));
-  })()`;
-  expect(await page.evaluate(script)).toEqual(Array(8).fill([0, 1, 2, 3]));
-});
-
-test("a call after a crash waits for the backup, however long that takes to open", async () => {
-  const proxy = await FaultProxy.start(devnet.getUrl());
-  const page = await openPage(browser, `${proxy.url}/explorer`);
-  const script = `(async () => {
-    const { Client } = await import("/client.js");
-    const callRoll = async (options) => {
-      const client = new Client(location.origin, { retryTimeoutMs: 60000, ...options });
-      const arcade = await client.loadContract("arcade");
-      await arcade.callAction(await client.getDevnetSigner("player3"), "roll", {}, { lifetimeSeconds: 290 });
-    };
-    await new Promise((resolve) => callRoll({
-      fetch: (url, init) => url.pathname === "/v1/transactions" ? new Promise(resolve) : fetch(url, init),
-    }));
-    localStorage.clear();
-    const { open } = IDBFactory.prototype;
-    IDBFactory.prototype.open = function (name) {
-      // The first call's claim would have expired during a restart.
-      const request = open.call(this, name.replace("claims", "empty"));
-      const set = (listener) => request.addEventListener("success", () => setTimeout(listener, 12000));
-      return name.endsWith("outbox") ? Object.defineProperty(request, "onsuccess", { set }) : request;
-    };
-    return callRoll().catch(({ code }) => code);
-  })()`;
-  expect(await page.evaluate(script)).toBe("transaction_pending");
-});
-
-test("an executed call returns in the task that removes it from localStorage, so no reload is in between", async () => {
-  const proxy = await FaultProxy.start(devnet.getUrl());
-  const page = await openPage(browser, `${proxy.url}/explorer`);
-  const script = `(async () => {
-    const { Client } = await import("/client.js");
-    const { put } = IDBObjectStore.prototype;
-    let isLaterTask = false;
-    IDBObjectStore.prototype.put = function (record) {
-      if ("removalTimeMs" in record) this.transaction.addEventListener("complete", () => (isLaterTask = true));
-      return put.call(this, record);
-    };
-    const client = new Client(location.origin, { retryTimeoutMs: 60000 });
-    const arcade = await client.loadContract("arcade");
-    await arcade.callAction(await client.getDevnetSigner("player4"), "roll", {});
-    return isLaterTask;
-  })()`;
-  expect(await page.evaluate(script)).toBe(false);
-});
-
-test.each(["getAll", "put"])(
-  "a dialog after %s on the backup does not block another tab's call",
-  async (method) => {
+  /** `runScript` provides `client`, `createClient`, `listPending`, and `callRoll`, which resolves to an outcome or an error's code. */
+  async function openPlayerPage() {
+    const account = `player${playerCount++}`;
     const proxy = await FaultProxy.start(devnet.getUrl());
     const page = await openPage(browser, `${proxy.url}/explorer`);
+    const runScript = (script: string, tab: Page = page) =>
+      tab.evaluate(`(async () => {
+        const { Client } = await import("/client.js");
+        const createClient = (options) => new Client(location.origin, { retryTimeoutMs: 60000, ...options });
+        const client = (window.sharedClient ??= createClient());
+        const callRoll = async (caller = client) => {
+          const [arcade, player] = [await caller.loadContract("arcade"), await caller.getDevnetSigner("${account}")];
+          return arcade.callAction(player, "roll", {}, { lifetimeSeconds: 290 })
+            .then(({ receipt }) => receipt.outcome, (error) => (window.latestError = error).code);
+        };
+        const listPending = (controller = new AbortController()) => new Promise((resolve) =>
+          createClient().watchTransactions({
+            signal: controller.signal,
+            onPending: (transactions) => (controller.abort(), resolve(transactions.map(({ id }) => id))),
+          }));
+        ${script}
+      })()`);
+    const hasSent = () => proxy.paths.some((path) => path.endsWith("/v1/transactions"));
+    return { account, proxy, page, runScript, hasSent };
+  }
+
+  test("eight feeds over HTTP/1.1 leave a connection for the reads of their consumers", async () => {
+    const { proxy, runScript } = await openPlayerPage();
+    proxy.refusesUpgrades = true;
+    const script = `const fromHeight = (await client.getStatus()).final_height;
+      return Promise.all(Array.from({ length: 8 }, async () => {
+        const offsets = [];
+        for await (const { height } of client.subscribeBlockSummaries({ fromHeight })) {
+          if (offsets.push(height - fromHeight) === 4) return offsets;
+          if (offsets.length === 2) await client.getAccount("player2");
+        }
+      }));`;
+    expect(await runScript(script)).toEqual(Array(8).fill([0, 1, 2, 3]));
+  });
+
+  test("a call is written through to the disk before it is sent, and stops another after a reload", async () => {
+    const { page, runScript } = await openPlayerPage();
+    const script = `const [durabilities, { put }] = [[], IDBObjectStore.prototype];
+      IDBObjectStore.prototype.put = function (record) {
+        const [method, { transaction }] = ["put", this];
+        if (${IS_TRANSACTION}) transaction.addEventListener("complete", () => durabilities.push(transaction.durability));
+        return put.call(this, record);
+      };
+      return new Promise((resolve) => callRoll(createClient({
+        fetch: (url, init) =>
+          url.pathname === "/v1/transactions" ? new Promise(() => setTimeout(resolve, 0, durabilities)) : fetch(url, init),
+      })));`;
+    expect(await runScript(script)).toEqual(["strict"]);
+    expect(await page.evaluate("localStorage.length")).toBe(0);
+    await page.reload();
+    expect(await runScript("return callRoll()")).toBe("transaction_pending");
+    const collection = "return (await client.submitTransaction(latestError.transaction)).outcome";
+    expect(await runScript(collection)).toBe("executed");
+  });
+
+  test("a call returns in the task in which its removal commits, without a wait for the disk", async () => {
+    const { page, runScript } = await openPlayerPage();
+    const script = `const [durabilities, { delete: remove }] = [[], IDBObjectStore.prototype];
+      // A slow machine must not end the wait for the removal.
+      const { setTimeout } = window;
+      window.setTimeout = (callback, delayMs) => setTimeout(callback, delayMs === 1000 ? 60000 : delayMs);
+      window.durabilities = durabilities;
+      IDBObjectStore.prototype.delete = function (key) {
+        const { oncomplete, durability } = this.transaction;
+        this.transaction.oncomplete = () => (durabilities.push(durability), oncomplete());
+        return remove.call(this, key);
+      };
+      return [await callRoll(), ...durabilities];`;
+    expect(await runScript(script)).toEqual(["executed", "relaxed"]);
+    await expect.poll(() => page.evaluate("durabilities")).toEqual(["relaxed", "strict"]);
+  });
+
+  test("a collected call is not pending again if nothing is written after it has returned", async () => {
+    const { page, runScript } = await openPlayerPage();
+    const script = `for (let index = 0; index < 3; index++) await callRoll();
+      IDBDatabase.prototype.transaction = () => { throw new Error("the browser has crashed"); };
+      localStorage.clear();`;
+    await runScript(script);
+    await page.reload();
+    expect(await runScript("return [await listPending(), await callRoll()]")).toEqual([[], "executed"]);
+  });
+
+  test("calls continue in both tabs after one has deleted the databases", async () => {
+    const { page, runScript } = await openPlayerPage();
     const tab = await openTab(page.context(), page.url());
-    const createCallScript = (account: string) => `(async () => {
-    const client = new (await import("/client.js")).Client(location.origin, { retryTimeoutMs: 60000 });
-    const arcade = await client.loadContract("arcade");
-    return (await arcade.callAction(await client.getDevnetSigner("${account}"), "roll", {})).receipt.outcome;
-  })()`;
+    for (const caller of [page, tab]) expect(await runScript("return callRoll()", caller)).toBe("executed");
+    await page.evaluate(DELETE_DATABASES_SCRIPT);
+    await page.reload();
+    for (const caller of [page, tab])
+      expect(await raceTimeout(runScript("return callRoll()", caller), 60_000)).toBe("executed");
+  });
+
+  test.each([
+    ["the browser lacks IndexedDB", DENIAL_SCRIPT],
+    ["IndexedDB aborts every write", createFullDiskScript()],
+    ["only the write of its transaction fails", createFullDiskScript(IS_TRANSACTION)],
+    ["the database does not open", createOpenFailureScript("meterchain-calls")],
+    ["the backup of release 0.4.0 does not open", createOpenFailureScript("meterchain-outbox")],
+  ])("a call is not sent if %s", async (_, setup) => {
+    const { page, runScript, hasSent } = await openPlayerPage();
+    expect(await runScript(`${setup}; return callRoll()`)).toBe("storage_failed");
+    await page.reload();
+    expect([await runScript("return listPending()"), hasSent()]).toEqual([[], false]);
+  });
+
+  test("a call that a blocked database has failed is not sent later", async () => {
+    const { page, runScript, hasSent } = await openPlayerPage();
+    // A page of release 0.4.0 never closes its connection.
+    const script = `const request = indexedDB.open("meterchain-outbox");
+      await new Promise((resolve) => (request.onsuccess = resolve));
+      await ${DELETE_DATABASES_SCRIPT};
+      const code = await callRoll(createClient({ retryTimeoutMs: 5000 }));
+      request.result.close();
+      return code;`;
+    expect(await runScript(script)).toBe("storage_failed");
+    expect([await runScript("return listPending()"), hasSent()]).toEqual([[], false]);
+    expect(await readRecords(page, "meterchain-calls")).toEqual([]);
+  });
+
+  test("a call executes without IndexedDB if the application passes a storage", async () => {
+    const { runScript } = await openPlayerPage();
+    expect(await runScript(`${DENIAL_SCRIPT}; return callRoll(createClient({ storage: {} }))`)).toBe(
+      "executed",
+    );
+  });
+
+  test("a call is not reported as unsent if the database closes during the write of its transaction", async () => {
+    const { runScript } = await openPlayerPage();
+    // Chromium does this on a full disk.
+    const script = `const { put } = IDBObjectStore.prototype;
+      IDBObjectStore.prototype.put = function (record) {
+        const [method, { transaction }] = ["put", this];
+        if (${IS_TRANSACTION}) {
+          IDBObjectStore.prototype.put = put;
+          transaction.oncomplete = () => (transaction.db.close(), transaction.db.dispatchEvent(new Event("close")));
+        }
+        return put.call(this, record);
+      };
+      const code = await callRoll();
+      return [code, (await client.submitTransaction(latestError.transaction)).outcome, await callRoll()];`;
+    expect(await runScript(script)).toEqual(["unknown_outcome", "executed", "executed"]);
+  });
+
+  test("a call that returned on a full disk stops neither its client, nor another once the disk is free", async () => {
+    const { page, runScript } = await openPlayerPage();
+    const script = `${createFullDiskScript('method === "delete"')} return [await callRoll(), await callRoll()]`;
+    expect(await runScript(script)).toEqual(["executed", "executed"]);
+    await page.evaluate("isDiskFull = false");
+    await expect.poll(() => readRecords(page, "meterchain-calls")).toEqual([]);
+    expect(await runScript("return callRoll(createClient())")).toBe("executed");
+  });
+
+  test("a dialog after a call's start does not block another tab's call", async () => {
+    const { page, runScript } = await openPlayerPage();
+    const tab = await openTab(page.context(), page.url());
+    await runScript("await callRoll()");
     const dialogEvent = page.waitForEvent("dialog");
-    await page.evaluate(`{
-    const original = IDBObjectStore.prototype.${method};
-    IDBObjectStore.prototype.${method} = function (...args) {
-      if (this.name === "outbox") {
-        IDBObjectStore.prototype.${method} = original;
+    await runScript(`const arcade = await client.loadContract("arcade");
+      const player = await client.getDevnetSigner("player${playerCount++}");
+      const { getAll } = IDBObjectStore.prototype;
+      IDBObjectStore.prototype.getAll = function () {
+        IDBObjectStore.prototype.getAll = getAll;
         queueMicrotask(() => alert());
-      }
-      return original.apply(this, args);
-    };
-    void ${createCallScript("player5")};
-  }`);
+        return getAll.call(this);
+      };
+      setTimeout(() => arcade.callAction(player, "roll", {}), 100);`);
     const dialog = await dialogEvent;
-    const outcome = await raceTimeout(tab.evaluate(createCallScript("player6")), 60_000);
+    const outcome = await raceTimeout(runScript("return callRoll()", tab), 60_000);
     await dialog.dismiss();
     expect(outcome).toBe("executed");
-  },
-);
+  });
 
-/** Runs `setup`, and then calls an action. Returns what was sent and stored. */
-async function callWithFault(setup: string): Promise<unknown> {
-  const proxy = await FaultProxy.start(devnet.getUrl());
-  const page = await openPage(browser, `${proxy.url}/explorer`);
-  const script = `(async () => {
-    const { Client } = await import("/client.js");
-    // A slow machine must not end the time in which only this tab may send the call.
-    const now = performance.now();
-    performance.now = () => now;
-    ${setup};
-    const client = new Client(location.origin, { retryTimeoutMs: 60000, WebSocket: null });
-    const [arcade, player] = [await client.loadContract("arcade"), await client.getDevnetSigner("player1")];
-    const { code } = await arcade.callAction(player, "roll", {}).catch((error) => error);
-    return { code, storedCount: Object.keys(localStorage).filter((key) => !key.includes("/backup/")).length };
-  })()`;
-  const result = await page.evaluate<object>(script);
-  // The record of the backup's removal stays only while IndexedDB fails.
-  await page.reload();
-  expect(await page.evaluate(PENDING_COUNT_SCRIPT)).toBe(0);
-  await expect.poll(() => page.evaluate(() => Object.keys(localStorage))).toEqual([]);
-  return { ...result, isSent: proxy.paths.some((path) => path.includes("/v1/transactions")) };
-}
+  describe("a transaction that an earlier release has stored", () => {
+    type LegacyState = "entry_of_0_3_0" | "entry" | "marker" | "backup" | "removal";
 
-/** Makes IndexedDB abort each write of a `record` for which the expression `condition` is true. */
-function createAbortScript(condition: string): string {
-  return `const { put } = IDBObjectStore.prototype;
-    IDBObjectStore.prototype.put = function (record) {
-      const request = put.call(this, record);
-      // A duplicate key aborts the transaction asynchronously, as an exceeded quota does.
-      return ${condition} ? this.add(record) : request;
-    };
-    IDBTransaction.prototype.commit = () => {};`;
-}
-
-test.each([
-  ["IndexedDB aborts every write", createAbortScript("true")],
-  ["only the write of its backup fails", createAbortScript('"callId" in record')],
-  ["the backup's database does not open", createOpenFailureScript("meterchain-outbox")],
-  ["the claims' database does not open", createOpenFailureScript("meterchain-claims")],
-])("a call is not sent if %s", async (_, setup) => {
-  expect(await callWithFault(setup)).toEqual({ code: "storage_failed", storedCount: 0, isSent: false });
-});
-
-test("a backup's write that fails when other tabs may send the call is repeated before it is sent", async () => {
-  const proxy = await FaultProxy.start(devnet.getUrl());
-  const page = await openPage(browser, `${proxy.url}/explorer`);
-  const script = `(async () => {
-    const { Client } = await import("/client.js");
-    const [now, writeCounts] = [performance.now.bind(performance), []];
-    let writeCount = 0;
-    performance.now = () => now() + (writeCount > 0 ? 3000 : 0);
-    ${createAbortScript('"callId" in record && ++writeCount < 3')}
-    const client = new Client(location.origin, {
-      retryTimeoutMs: 60000,
-      fetch(url, init) {
-        if (url.pathname === "/v1/transactions") writeCounts.push(writeCount);
-        return fetch(url, init);
-      },
-    });
-    const [arcade, player] = [await client.loadContract("arcade"), await client.getDevnetSigner("player7")];
-    return [(await arcade.callAction(player, "roll", {})).receipt.outcome, writeCounts[0]];
-  })()`;
-  expect(await page.evaluate(script)).toEqual(["executed", 3]);
-});
-
-/** Runs `script` in a page with `client`, `createClient` and `callRoll`, which resolves to an outcome or an error's code. */
-async function runWithClient(script: string): Promise<unknown> {
-  const proxy = await FaultProxy.start(devnet.getUrl());
-  const page = await openPage(browser, `${proxy.url}/explorer`);
-  return page.evaluate(`(async () => {
-    const { Client } = await import("/client.js");
-    const createClient = (options) => new Client(location.origin, { retryTimeoutMs: 60000, ...options });
-    const callRoll = async (client) => {
-      const [arcade, player] = [await client.loadContract("arcade"), await client.getDevnetSigner("player7")];
-      return arcade.callAction(player, "roll", {}).then(({ receipt }) => receipt.outcome, ({ code }) => code);
-    };
-    const client = createClient();
-    ${script}
-  })()`);
-}
-
-/** Closes the database without an event for the first transaction that calls `method` on the backup, as Chromium does on a full disk. */
-function createCloseScript(method: string): string {
-  return `const original = IDBObjectStore.prototype.${method};
-    IDBObjectStore.prototype.${method} = function (...args) {
-      if (this.name === "outbox") {
-        IDBObjectStore.prototype.${method} = original;
-        const { db } = Object.defineProperty(this.transaction, "oncomplete", { set() {} });
-        setTimeout(() => (db.close(), db.dispatchEvent(new Event("close"))));
-      }
-      return original.apply(this, args);
-    };`;
-}
-
-test("a call fails if the database closes during its read, and the next one executes", async () => {
-  const script = `${createCloseScript("getAll")} return [await callRoll(client), await callRoll(client)];`;
-  expect(await raceTimeout(runWithClient(script), 60_000)).toEqual(["storage_failed", "executed"]);
-});
-
-test("a call is not reported as unsent if the database closes during the write of its backup", async () => {
-  const script = `${createCloseScript("put")} return callRoll(client);`;
-  expect(await raceTimeout(runWithClient(script), 60_000)).toBe("executed");
-});
-
-test.each([
-  ["a new client", "callRoll(createClient())"],
-  ["the same client", "callRoll(client)"],
-  [
-    "a client whose read follows another's repeated removal",
-    `(() => {
-      const [{ open }, { promise, resolve }] = [IDBFactory.prototype, Promise.withResolvers()];
-      IDBFactory.prototype.open = function (name) {
-        IDBFactory.prototype.open = open;
-        void createClient().watchTransactions({ onPending: resolve });
-        const request = open.call(this, name);
-        const set = (listener) => request.addEventListener("success", () => promise.then(listener));
-        return Object.defineProperty(request, "onsuccess", { set });
+    async function storeTransaction(
+      page: Page,
+      { id, transaction }: SignedTransaction,
+      states: LegacyState[],
+    ) {
+      const [chainId, callId] = [(await client.getChain()).chain_id, "hash/client/0"];
+      const entries = {
+        ...(states.includes("entry_of_0_3_0") && {
+          [`meterchain/pending/${id}`]: `${chainId} ${transaction}`,
+        }),
+        ...(states.includes("entry") && {
+          [`meterchain/pending/${id}`]: `${chainId} ${transaction} ${callId}`,
+        }),
+        ...(states.includes("marker") && { [`meterchain/backup/${id}`]: "" }),
       };
-      return callRoll(createClient());
-    })()`,
-  ],
-])("a collected call that a crash has brought back into localStorage does not stop %s", async (_, call) => {
-  const script = `let entries;
-    const { put } = IDBObjectStore.prototype;
-    IDBObjectStore.prototype.put = function (record) {
-      if ("callId" in record) entries ??= { ...localStorage };
-      return put.call(this, record);
-    };
-    const firstOutcome = await callRoll(client);
-    while (localStorage.length > 0) await new Promise((resolve) => setTimeout(resolve, 10));
-    Object.assign(localStorage, entries);
-    return [firstOutcome, await ${call}];`;
-  expect(await runWithClient(script)).toEqual(["executed", "executed"]);
-});
+      const outbox = [
+        ...(states.includes("backup") ? [{ id, transaction, chainId, callId }] : []),
+        ...(states.includes("removal") ? [{ id, removalTimeMs: 0 }] : []),
+      ];
+      await writeLegacyStorage(page, entries, outbox.length > 0 ? { outbox } : {});
+    }
 
-test.each([0, 60_000])(
-  "a call is not repeated if it is collected during the read of the backup, with the clock set back by %i ms",
-  async (stepMs) => {
-    const script = `const { put, getAll } = IDBObjectStore.prototype;
-    let entry;
-    IDBObjectStore.prototype.put = function (record) {
-      if ("callId" in record) entry = Object.entries(localStorage).find(([key]) => key.includes("/pending/"));
-      return put.call(this, record);
-    };
-    await callRoll(client);
-    localStorage.setItem(...entry);
-    // A watcher of the same client removes the entry, and its record precedes the read.
-    IDBObjectStore.prototype.getAll = function () {
-      IDBObjectStore.prototype.getAll = getAll;
-      const { now } = Date;
-      Date.now = () => now() - ${stepMs};
-      localStorage.removeItem(entry[0]);
-      this.put({ id: entry[0].split("/").pop(), removalTimeMs: Date.now() });
-      return getAll.call(this);
-    };
-    return callRoll(client);`;
-    expect(await runWithClient(script)).toBe("transaction_pending");
-  },
-);
+    async function signRoll(account: string): Promise<SignedTransaction> {
+      const roll = (await client.loadContract("arcade")).createAction("roll", {});
+      return client.signAction(await client.getDevnetSigner(account), roll, { lifetimeSeconds: 290 });
+    }
 
-/** Fails each removal of a backup or a claim while `isDiskFull`. `openRemovals` names the stores that await one. */
-const FULL_DISK_SCRIPT = `let isDiskFull = true;
-  const openRemovals = new Set();
-  const { put, delete: remove } = IDBObjectStore.prototype;
-  const trackRemoval = ({ name, transaction }) => {
-    openRemovals.add(name);
-    transaction.addEventListener("complete", () => openRemovals.delete(name));
-    if (isDiskFull) transaction.abort();
-  };
-  IDBObjectStore.prototype.put = function (record) {
-    const request = put.call(this, record);
-    if ("removalTimeMs" in record) trackRemoval(this);
-    return request;
-  };
-  IDBObjectStore.prototype.delete = function (id) {
-    const request = remove.call(this, id);
-    trackRemoval(this);
-    return request;
-  };
-  const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));`;
+    test.each<[LegacyState[]]>([[["entry_of_0_3_0"]], [["entry", "marker", "backup"]], [["backup"]]])(
+      "as %j stops an identical call, and executes once",
+      async (states) => {
+        const { account, page, runScript } = await openPlayerPage();
+        const transaction = await signRoll(account);
+        await storeTransaction(page, transaction, states);
+        expect(await runScript("return callRoll()")).toBe("transaction_pending");
+        const collection = "return (await client.submitTransaction(latestError.transaction)).id";
+        expect(await runScript(collection)).toBe(transaction.id);
+        expect(await readStorage(page, "meterchain-outbox")).toBe("[[],{}]");
+        // A crash undoes the removal of the source.
+        await storeTransaction(page, transaction, states);
+        expect(await runScript("return listPending()")).toEqual([]);
+      },
+    );
 
-test("a call that returned on a full disk does not stop another client once the disk is free", async () => {
-  const script = `${FULL_DISK_SCRIPT}
-    const firstOutcome = await callRoll(client);
-    await sleep(500);
-    // The marker has not reached the disk.
-    localStorage.clear();
-    isDiskFull = false;
-    for (let count = 0; openRemovals.size > 0 && count < 600; count++) await sleep(100);
-    return [firstOutcome, [...openRemovals], await callRoll(createClient())];`;
-  expect(await runWithClient(script)).toEqual(["executed", [], "executed"]);
-});
+    test.each<[LegacyState[]]>([[["marker", "backup"]], [["entry", "marker", "removal"]]])(
+      "as %j has been collected, and is not pending",
+      async (states) => {
+        const { account, page, runScript } = await openPlayerPage();
+        await storeTransaction(page, await signRoll(account), states);
+        expect(await runScript("return listPending()")).toEqual([]);
+        expect(await readStorage(page, "meterchain-outbox")).toBe("[[],{}]");
+      },
+    );
 
-test("a call that returned on a full disk does not stop its client before the removal is repeated", async () => {
-  const script = `${FULL_DISK_SCRIPT}
-    const firstOutcome = await callRoll(client);
-    await sleep(500);
-    localStorage.clear();
-    return [firstOutcome, await callRoll(client)];`;
-  expect(await runWithClient(script)).toEqual(["executed", "executed"]);
-});
-
-/** Returns a page with a stored call that no node has received, and with the functions `createClient` and `callRoll`. */
-async function openPageWithUnsentCall(setup = ""): Promise<Page> {
-  const proxy = await FaultProxy.start(devnet.getUrl());
-  const page = await openPage(browser, `${proxy.url}/explorer`);
-  await page.evaluate(`(async () => {
-    const { Client } = await import("/client.js");
-    ${setup};
-    window.createClient = (options) => new Client(location.origin, { retryTimeoutMs: 60000, ...options });
-    window.callRoll = async (client, account = "player8") => {
-      const [arcade, player] = [await client.loadContract("arcade"), await client.getDevnetSigner(account)];
-      return arcade.callAction(player, "roll", {}, { lifetimeSeconds: 290 }).catch(({ code }) => code);
-    };
-    await callRoll((window.earlierClient = createClient()), "player9");
-    await new Promise((resolve) => callRoll(createClient({
-      fetch: (url, init) => url.pathname === "/v1/transactions" ? new Promise(resolve) : fetch(url, init),
-    })));
-    // The call's claim expires.
-    const { now } = Date;
-    Date.now = () => now() + 11000;
-  })()`);
-  return page;
-}
-
-test("a client that has outlived the loss of localStorage finds a later call in the backup", async () => {
-  const page = await openPageWithUnsentCall();
-  expect(await page.evaluate("localStorage.clear(), callRoll(earlierClient)")).toBe("transaction_pending");
-});
-
-test.fails("known issue: without IndexedDB, a call is repeated after the loss of localStorage", async () => {
-  const page = await openPageWithUnsentCall(
-    'Object.defineProperty(window, "indexedDB", { value: undefined })',
-  );
-  expect(await page.evaluate("localStorage.clear(), callRoll(createClient())")).toBe("transaction_pending");
-});
-
-test("a backup that was unreadable after the loss of localStorage is read again", async () => {
-  const page = await openPageWithUnsentCall();
-  const script = `(async () => {
-    localStorage.clear();
-    ${createOpenFailureScript("meterchain-outbox")};
-    const [caller, watcher] = [createClient(), createClient()];
-    const code = await callRoll(caller);
-    const sender = await new Promise((resolve) => watcher.watchTransactions({
-      onPending: ([transaction]) => transaction ? resolve(transaction.sender) : (IDBFactory.prototype.open = originalOpen),
-    }));
-    return [code, sender, await callRoll(caller)];
-  })()`;
-  expect(await page.evaluate(script)).toEqual(["storage_failed", "player8", "transaction_pending"]);
-});
-
-test("a call executes in a browser without IndexedDB", async () => {
-  const proxy = await FaultProxy.start(devnet.getUrl());
-  const page = await openPage(browser, `${proxy.url}/explorer`);
-  const script = `(async () => {
-    Object.defineProperty(window, "indexedDB", { value: undefined });
-    const { Client } = await import("/client.js");
-    const client = new Client(location.origin, { retryTimeoutMs: 60000 });
-    const [arcade, player] = [await client.loadContract("arcade"), await client.getDevnetSigner("player1")];
-    return (await arcade.callAction(player, "roll", {})).receipt.outcome;
-  })()`;
-  expect(await page.evaluate(script)).toBe("executed");
-});
-
-test("a call that only a client of release 0.3.0 has collected is not pending again", async () => {
-  const proxy = await FaultProxy.start(devnet.getUrl());
-  const page = await openPage(browser, `${proxy.url}/explorer`);
-  await page.evaluate(`(async () => {
-    const { Client } = await import("/client.js");
-    const { promise, resolve } = Promise.withResolvers();
-    const client = new Client(location.origin, {
-      retryTimeoutMs: 60000,
-      fetch: (url, init) => fetch(url, init).then((response) =>
-        url.pathname === "/v1/transactions" ? new Promise(() => resolve()) : response),
+    test("stays there until the import is on disk", async () => {
+      const { account, page, runScript } = await openPlayerPage();
+      const transaction = await signRoll(account);
+      await storeTransaction(page, transaction, ["entry_of_0_3_0"]);
+      expect(await runScript(`${createFullDiskScript()} return callRoll()`)).toBe("storage_failed");
+      await page.reload();
+      expect(await runScript("return listPending()")).toEqual([transaction.id]);
     });
-    const arcade = await client.loadContract("arcade");
-    await Promise.race([promise, arcade.callAction(await client.getDevnetSigner("player2"), "roll", {})]);
-    // The watcher of release 0.3.0 removes only this entry.
-    for (const key of Object.keys(localStorage))
-      if (key.startsWith("meterchain/pending/")) localStorage.removeItem(key);
-  })()`);
-  await page.reload();
-  const script = `import("/client.js").then(({ Client }) =>
-    new Promise((onPending) => new Client(location.origin).watchTransactions({ onPending })))`;
-  expect(await page.evaluate(script)).toHaveLength(0);
+  });
 });
-
-/** Returns a page that has collected a call's receipt, and whose record of that removal never reaches IndexedDB. */
-async function openPageWithQueuedRemoval(): Promise<Page> {
-  const proxy = await FaultProxy.start(devnet.getUrl());
-  const page = await openPage(browser, `${proxy.url}/explorer`);
-  await page.evaluate(`(async () => {
-    const { Client } = await import("/client.js");
-    const { put } = IDBObjectStore.prototype;
-    IDBObjectStore.prototype.put = function (record) {
-      if (!("removalTimeMs" in record)) return put.call(this, record);
-      Object.defineProperty(this.transaction, "oncomplete", { set() {} });
-    };
-    // The release of the claim is lost too.
-    IDBObjectStore.prototype.delete = () => {};
-    const client = new Client(location.origin, { retryTimeoutMs: 60000 });
-    const arcade = await client.loadContract("arcade");
-    await arcade.callAction(await client.getDevnetSigner("player4"), "roll", {});
-  })()`);
-  return page;
-}
-
-const PENDING_COUNT_SCRIPT = `import("/client.js").then(({ Client }) => new Promise((resolve) =>
-  new Client(location.origin).watchTransactions({ onPending: ({ length }) => resolve(length) })))`;
-
-test("a collected call is not pending again after a reload has aborted its backup's removal", async () => {
-  const page = await openPageWithQueuedRemoval();
-  await page.reload();
-  expect(await page.evaluate(PENDING_COUNT_SCRIPT)).toBe(0);
-  await expect.poll(() => page.evaluate(() => Object.keys(localStorage).join())).not.toContain("/backup/");
-  const script = `(async () => {
-    const client = new (await import("/client.js")).Client(location.origin, { retryTimeoutMs: 60000 });
-    const arcade = await client.loadContract("arcade");
-    return (await arcade.callAction(await client.getDevnetSigner("player4"), "roll", {})).receipt.outcome;
-  })()`;
-  expect(await page.evaluate(script)).toBe("executed");
-});
-
-test("a collected call is not pending again if its tab closed during the removal", async () => {
-  const page = await openPageWithQueuedRemoval();
-  const tab = await openTab(page.context(), page.url());
-  await page.goto("about:blank");
-  expect(await tab.evaluate(PENDING_COUNT_SCRIPT)).toBe(0);
-});
-
-test.fails(
-  "known issue: a collected call is pending again if the browser crashed during the removal",
-  async () => {
-    const page = await openPageWithQueuedRemoval();
-    await page.evaluate("localStorage.clear(), sessionStorage.clear()");
-    await page.reload();
-    expect(await page.evaluate(PENDING_COUNT_SCRIPT)).toBe(0);
-  },
-);

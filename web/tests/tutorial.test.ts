@@ -16,6 +16,7 @@ import {
   saveScreenshot,
 } from "./browser.js";
 import { startProgram } from "./process.js";
+import { readStorage } from "./storage.js";
 
 test("docs/guide/tutorial.md works command for command, outside the repository", async () => {
   const directory = await createTemporaryDirectory();
@@ -49,11 +50,9 @@ test("docs/guide/tutorial.md works command for command, outside the repository",
     .poll(async () => {
       // The contract accepts one guess a second.
       if (await getButton(dicePage, "2").isEnabled()) await clickButton(dicePage, "2");
-      return dicePage.evaluate(
-        () => Object.keys(localStorage).filter((key) => key.includes("/pending/")).length,
-      );
+      return readStorage(dicePage, "meterchain-calls");
     })
-    .toBe(1);
+    .toContain("transaction");
   await dicePage.reload();
   await expectText(dicePage.getByRole("status")).toBe("Rolling…");
   expect(await getButton(dicePage, "2").isEnabled()).toBe(false);

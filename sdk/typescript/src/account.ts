@@ -8,7 +8,7 @@ import { decodeValue } from "./abi/decode.js";
 import { encodeValue } from "./abi/encode.js";
 import { parseValue } from "./abi/parse.js";
 import { type AbiType, createStructType } from "./abi/schema.js";
-import { checkPublicKey } from "./keys.js";
+import { checkPublicKey, convertPublicKey } from "./keys.js";
 import type {
   Account,
   AccountKey,
@@ -141,14 +141,16 @@ export function decodeAccount(bytes: Uint8Array): AccountRecord {
 }
 
 /** The sender adds `key` to its own account. Adding a session key again changes its scope. */
-export function createAddKeyAction(key: AccountKey): Action {
+export function createAddKeyAction(givenKey: AccountKey): Action {
+  const key = convertAccountKey(givenKey);
   const encodedArgs = encodeValue(KEY_TYPE, convertKey(key), "key");
   checkPublicKey(key.public_key);
   return { contract: "system", action: "add_key", args: { key }, encodedArgs, keyChange: { keys: [key] } };
 }
 
 /** The sender removes a key from its own account. */
-export function createRemoveKeyAction(publicKey: string): Action {
+export function createRemoveKeyAction(givenKey: string): Action {
+  const publicKey = convertPublicKey(givenKey);
   const encodedArgs = encodeValue(BYTES_32, publicKey, "publicKey");
   const args = { public_key: publicKey };
   return {
@@ -161,7 +163,8 @@ export function createRemoveKeyAction(publicKey: string): Action {
 }
 
 /** `account` or the operator replaces all of the account's keys. */
-export function createSetKeysAction(account: string, keys: AccountKey[], threshold: number): Action {
+export function createSetKeysAction(account: string, givenKeys: AccountKey[], threshold: number): Action {
+  const keys = givenKeys.map(convertAccountKey);
   const args = { account, keys, threshold };
   const encodedArgs = encodeValue(SET_KEYS_TYPE, { ...args, keys: keys.map(convertKey) }, "args");
   for (const { public_key } of keys) checkPublicKey(public_key);
@@ -245,6 +248,10 @@ export function removeAccountBase({
     // No proper prefix of an encoding is itself one.
     return args;
   }
+}
+
+function convertAccountKey(key: AccountKey): AccountKey {
+  return { ...key, public_key: convertPublicKey(key.public_key) };
 }
 
 function convertKey({ public_key, scope }: AccountKey) {

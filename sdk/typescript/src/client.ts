@@ -29,6 +29,7 @@ import type {
   ContractInfo,
   EpochInfo,
   Json,
+  JsonAction,
   NodeStatus,
   OwedCall,
   Proof,
@@ -39,7 +40,9 @@ import type {
   TransactionResult,
 } from "./models.js";
 import type { QueryParameters } from "./node-url.js";
-import { Outbox, type Submitter, type TransactionWatcher } from "./outbox.js";
+import type { Intent } from "./outbox/call-records.js";
+import { type CallContext, Outbox } from "./outbox/outbox.js";
+import type { TransactionWatcher } from "./outbox/watcher.js";
 import {
   type Call,
   countSlots,
@@ -47,7 +50,6 @@ import {
   DEFAULT_LIFETIME_SECONDS,
   isEstimateRefusal,
   needsReplacement,
-  type Plan,
   Planner,
   type SendOptions,
 } from "./planner.js";
@@ -62,7 +64,7 @@ import {
   type SubscriptionOptions,
 } from "./subscription.js";
 import { formatTopic, type TopicValue } from "./topics.js";
-import { BYTES_32, signTransaction } from "./transaction.js";
+import { BYTES_32, copyIdentity, signTransaction } from "./transaction.js";
 import {
   type ApiRequest,
   type ClientOptions,
@@ -344,7 +346,7 @@ export class Client {
   /** Runs `action` on the final state, with throw-away randomness, and stores nothing. */
   async simulateAction(
     sender: string,
-    action: Action,
+    action: JsonAction,
     { sponsor }: Pick<SendOptions, "sponsor"> = {},
   ): Promise<Simulation> {
     const request = createSimulationRequest({ sender, action, sponsor });
@@ -360,7 +362,12 @@ export class Client {
   async signAction(signer: Signer, action: Action, options: SendOptions = {}): Promise<SignedTransaction> {
     if (action.keyChange) action = await this.#bindKeyChange(signer, action);
     const { transaction } = await this.#planner.requestPlan({ ...options, sender: signer.account, action });
-    return signTransaction((await this.#planner.getCachedChain()).chain_id, transaction, signer.keys);
+    const { chain_id } = await this.#planner.getCachedChain();
+    const refusedTransaction =
+      transaction.incarnation === undefined
+        ? undefined
+        : await this.#outbox.takeRefusedTransaction(createIntent(signer, action), chain_id);
+    return signTransaction(chain_id, copyIdentity(transaction, refusedTransaction), signer.keys);
   }
 
   /**
@@ -368,19 +375,13 @@ export class Client {
    * `PendingTransactionError` while an identical action, from before a reload or from another tab, is undecided.
    */
   async sendAction(signer: Signer, action: Action, options: SendOptions = {}): Promise<Receipt> {
-    const intent = {
-      sender: signer.account,
-      contract: action.contract,
-      action: action.action,
-      args: action.encodedArgs,
-    };
     return this.#outbox.runCall(
-      intent,
+      createIntent(signer, action),
       async () => (await this.#planner.getCachedChain()).chain_id,
-      async (chainId, submit) => {
+      async (context) => {
         // Only a registered call learns of an identical transaction that ends during these reads.
         if (action.keyChange) action = await this.#bindKeyChange(signer, action);
-        return this.#sendCall(chainId, signer, { ...options, sender: signer.account, action }, submit);
+        return this.#sendCall(context, signer, { ...options, sender: signer.account, action });
       },
     );
   }
@@ -393,27 +394,35 @@ export class Client {
     return attachAccountBase(action, signer.account, account);
   }
 
-  async #sendCall(chainId: string, { keys }: Signer, call: Call, submit: Submitter): Promise<Receipt> {
-    const sendPlan = async (plan: Plan, isEstimate: boolean) => {
-      const outcome = await submit(await signTransaction(chainId, plan.transaction, keys), {
-        timeoutMs: this.#computeTimeoutMs(call.lifetimeSeconds),
-        onRefusal: (refusal) => this.#planner.recordRefusal(plan, refusal),
-        awaitsExpiry: (refusal) => isEstimate && isEstimateRefusal(plan, refusal),
-        isReplaced: isEstimate ? (outcome) => needsReplacement(plan, outcome) : undefined,
-      });
-      if (!(outcome instanceof MeterchainError)) this.#planner.recordReceipt(plan, outcome);
-      else if (outcome.code === "abi_mismatch") throw new AbiError(outcome.message, { cause: outcome });
-      return outcome;
-    };
+  async #sendCall(context: CallContext, { keys }: Signer, call: Call): Promise<Receipt> {
     const pendingCount = [...this.#runningCalls].filter(({ sender }) => sender === call.sender).length;
     this.#runningCalls.add(call);
     try {
-      const estimatedPlan = await this.#planner.estimatePlan(call, keys, pendingCount);
-      if (estimatedPlan) {
-        const outcome = await sendPlan(estimatedPlan, true);
-        if (!needsReplacement(estimatedPlan, outcome)) return getExecutedReceipt(outcome);
+      /** A transaction that may still run, whose idempotency key the next one has. */
+      let original = context.refusedTransaction;
+      let estimatedPlan = await this.#planner.estimatePlan(call, keys, pendingCount);
+      for (; ; estimatedPlan = undefined) {
+        const plan = estimatedPlan ?? (await this.#planner.requestPlan(call, keys));
+        const isEstimate = plan === estimatedPlan;
+        // An earlier call's expiry leaves this one less than its lifetime.
+        const hasEarlierExpiry = original !== undefined && original === context.refusedTransaction;
+        const signed = await signTransaction(context.chainId, copyIdentity(plan.transaction, original), keys);
+        const submission = await context.submitTransaction(signed, {
+          timeoutMs: this.#computeTimeoutMs(call.lifetimeSeconds),
+          onRefusal: (refusal) => this.#planner.recordRefusal(plan, refusal),
+          isReplaceable: (refusal) => isEstimate && isEstimateRefusal(plan, refusal),
+          mayBeReplaced: isEstimate || hasEarlierExpiry,
+        });
+        const outcome = submission.getOutcome();
+        if (!(outcome instanceof MeterchainError)) this.#planner.recordReceipt(plan, outcome);
+        else if (outcome.code === "abi_mismatch") throw new AbiError(outcome.message, { cause: outcome });
+        const hasExpired = outcome instanceof MeterchainError && outcome.code === "expired";
+        if (isEstimate && submission.refusalScope && isEstimateRefusal(plan, outcome as ApiError))
+          original ??= signed;
+        else if ((hasEarlierExpiry && hasExpired) || (isEstimate && needsReplacement(plan, outcome)))
+          original = undefined;
+        else return getExecutedReceipt(outcome);
       }
-      return getExecutedReceipt(await sendPlan(await this.#planner.requestPlan(call, keys), false));
     } finally {
       this.#runningCalls.delete(call);
     }
@@ -560,6 +569,10 @@ export class Client {
   #computeTimeoutMs(lifetimeSeconds = DEFAULT_LIFETIME_SECONDS): number {
     return lifetimeSeconds * 1_000 + this.#transport.retryTimeoutMs;
   }
+}
+
+function createIntent({ account }: Signer, { contract, action, encodedArgs }: Action): Intent {
+  return { sender: account, contract, action, args: encodedArgs };
 }
 
 function getExecutedReceipt(result: Receipt | MeterchainError): Receipt {

@@ -7,15 +7,14 @@ export { computeUsage, createAddKeyAction, createRemoveKeyAction, createSetKeysA
 export { Client } from "./client.js";
 export type { ActionArgs, ActionResult, Contract, EventData, Row, RowRange, RowValue } from "./contract.js";
 export * from "./errors.js";
-export { SecretKey, type Signer, type SigningKey } from "./keys.js";
+export { formatPublicKey, parsePublicKey, SecretKey, type Signer, type SigningKey } from "./keys.js";
 export type { HistoryFilter, PageOptions } from "./history.js";
 export type * from "./models.js";
-export type { TransactionWatcher } from "./outbox.js";
+export type { PendingTransaction, TransactionWatcher } from "./outbox/watcher.js";
 export type { SendOptions } from "./planner.js";
 export { type StateRootSource, verifyAccountProof, verifyRowProof } from "./proof.js";
 export type { WebSocketConstructor } from "./socket.js";
 export type { ReceiptFilter, SubscriptionOptions } from "./subscription.js";
 export type { TopicValue } from "./topics.js";
 export { decodeTransaction, signTransaction, type Transaction } from "./transaction.js";
-export type { PendingTransaction } from "./transaction-store.js";
 export type { ClientOptions, Freshness } from "./transport.js";

@@ -3,10 +3,13 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
-import { hex } from "@scure/base";
+import { bech32m, hex } from "@scure/base";
 
 import { MeterchainError } from "./errors.js";
 import type { ChainInfo } from "./models.js";
+
+const PUBLIC_KEY_PREFIX = "mcpk";
+const KEY_BYTES = 32;
 
 /** Anything that makes Ed25519 signatures, such as a {@link SecretKey} or a wallet. */
 export interface SigningKey {
@@ -49,6 +52,40 @@ export class SecretKey implements SigningKey {
   signMessage(message: Uint8Array): Uint8Array {
     return ed25519.sign(message, this.#seed);
   }
+}
+
+/** Returns the hex `publicKey` as `mcpk1…`, the form for people, whose checksum reveals a mistyped character. */
+export function formatPublicKey(publicKey: string): string {
+  return bech32m.encodeFromBytes(PUBLIC_KEY_PREFIX, hex.decode(publicKey));
+}
+
+/**
+ * Returns the hex of a public key that a person has copied or typed as `mcpk1…`.
+ * Throws `invalid_key` unless its checksum holds.
+ */
+export function parsePublicKey(text: string): string {
+  const trimmedText = text.trim();
+  const bytes = decodeCheckedKey(trimmedText);
+  if (bytes?.length !== KEY_BYTES) {
+    const message = `the value that starts with ${trimmedText.slice(0, 4)} has no valid checksum: expected a public key as ${PUBLIC_KEY_PREFIX}1…`;
+    throw new MeterchainError("invalid_key", message);
+  }
+  checkPublicKey(hex.encode(bytes));
+  return hex.encode(bytes);
+}
+
+function decodeCheckedKey(text: string): Uint8Array | undefined {
+  try {
+    const { prefix, bytes } = bech32m.decodeToBytes(text);
+    return prefix === PUBLIC_KEY_PREFIX ? bytes : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+/** Returns a key that a program has passed, in hex. Text with the prefix `mcpk` is parsed. */
+export function convertPublicKey(publicKey: string): string {
+  return publicKey.trim().toLowerCase().startsWith(PUBLIC_KEY_PREFIX) ? parsePublicKey(publicKey) : publicKey;
 }
 
 /** Throws `invalid_key` unless `publicKey` is a point of prime order, as that of every secret key is. */

@@ -107,3 +107,6 @@ export interface Action {
   /** The keys that the action installs, if any, by default for its sender. Signing ties it to that account's present keys. */
   keyChange?: { account?: string; keys: AccountKey[] };
 }
+
+/** What a simulation needs of an action. */
+export type JsonAction = Pick<Action, "contract" | "action" | "args">;

@@ -9,7 +9,16 @@ import { AllowanceEstimate, CpuProfile, hasDraw, hasExceededLimit, measureArgume
 import { checkEncoding, type Deployment, type DeploymentCache, getContractPath } from "./deployments.js";
 import { AbiError, ApiError, ExecutionError, MeterchainError } from "./errors.js";
 import type { SigningKey } from "./keys.js";
-import type { Action, ChainInfo, ContractInfo, Json, NodeStatus, Receipt, Simulation } from "./models.js";
+import type {
+  Action,
+  ChainInfo,
+  ContractInfo,
+  Json,
+  JsonAction,
+  NodeStatus,
+  Receipt,
+  Simulation,
+} from "./models.js";
 import {
   type CallAccounts,
   checkAdmission,
@@ -320,7 +329,7 @@ export function createSimulationRequest({
   sender,
   action: { contract, action, args },
   sponsor,
-}: Call): ApiRequest {
+}: PayingAccounts & { action: JsonAction }): ApiRequest {
   return {
     path: "v1/simulate",
     body: { sender, contract, action, args, ...(sponsor !== undefined && { sponsor }) },

@@ -6,7 +6,7 @@ import { ApiError, MeterchainError, UnknownOutcomeError } from "./errors.js";
 import { ExhaustedNodes } from "./exhausted-nodes.js";
 import type { NodeResult, Receipt, SignedTransaction } from "./models.js";
 import type { NodeUrl } from "./node-url.js";
-import { markAsSent } from "./transaction.js";
+import { findIncarnation, markAsSent } from "./transaction.js";
 import { type ApiResponse, isNodeSpecific, type Transport } from "./transport.js";
 
 /** How long one node gets to finalize a transaction before the next one receives it too. */
@@ -21,37 +21,39 @@ const INVALID_REQUEST_CODES = [...INVALID_BYTES_CODES, "request_too_large"];
 const INCONCLUSIVE_REFUSAL_CODES = ["expired", "history_unavailable"];
 
 export interface SubmissionOptions {
-  /** After this time, someone else may send the transaction too. */
-  exclusiveMs?: number;
-  /** Selects the refusals after which the caller would sign a replacement. Only the expiry decides such a transaction. */
-  awaitsExpiry?: (refusal: ApiError) => boolean;
+  /** Set if the caller ensures that a retry reuses the idempotency key, so that any copy's refusal may be the result. */
+  retriesWithKey?: boolean;
+  /** Selects the refusals after which the caller would sign a replacement. Without the same key, that must follow the expiry. */
+  isReplaceable?: (refusal: ApiError) => boolean;
   onRefusal?: (refusal: ApiError) => void;
 }
 
 /**
  * What is known about one transaction. A refusal covers one copy, and browsers and proxies repeat HTTP requests
- * unseen. So it decides only a transaction whose sole copy was one WebSocket message.
+ * unseen. So it decides only a transaction whose sole copy was one WebSocket message. An idempotency key makes it
+ * harmless that another copy may run.
  */
 export class Submission {
   readonly transaction: SignedTransaction;
   /** Set once no further attempt can change the outcome or reveal more of it. */
   result: Receipt | MeterchainError | undefined;
+  /** Set if `result` is a refusal: either of the sole copy that this submission knows, or while another may still run. */
+  refusalScope: "sole_copy" | "one_copy" | undefined;
   /** Whether the latest answer is that of a current node which has not seen the transaction. */
   isUnknownToNode = false;
   /** Whether the latest node has pruned the outcome, and its URL may lead to another node. */
   shouldRetryAtOnce = false;
-  /** Until this `performance.now()`, no copy exists except that of the running attempt. */
-  #exclusiveUntil: number;
+  /** Whether this process has made no copy except that of the running attempt. */
+  #isFirstAttempt: boolean;
   #lastError: MeterchainError | undefined;
   #wasAdmitted = false;
-  readonly #options: SubmissionOptions;
+  #options: SubmissionOptions;
   readonly #prunedNodes = new ExhaustedNodes();
 
   constructor(transaction: SignedTransaction, options: SubmissionOptions = {}) {
-    const { exclusiveMs = Infinity } = options;
     this.#options = options;
     this.transaction = transaction;
-    this.#exclusiveUntil = markAsSent(transaction) ? performance.now() + exclusiveMs : -Infinity;
+    this.#isFirstAttempt = markAsSent(transaction);
   }
 
   /** Returns the result, or the error that describes an undecided transaction. */
@@ -66,7 +68,7 @@ export class Submission {
     { body, freshness, freshnessError }: ApiResponse<NodeResult | undefined>,
     isSingleCopy = false,
   ): void {
-    const wasExclusive = performance.now() < this.#exclusiveUntil;
+    const wasFirstAttempt = this.#isFirstAttempt;
     this.#endAttempt();
     if (body instanceof ApiError || (body && "error" in body)) {
       const error = body instanceof ApiError ? body : new ApiError(body.error);
@@ -75,7 +77,10 @@ export class Submission {
       if (isRefusal) this.#options.onRefusal?.(error);
       if (error.code === "history_unavailable") this.#recordPrunedNode(transport, node, error);
       const coversAllCopies = (isRefusal && isSingleCopy) || INVALID_BYTES_CODES.includes(error.code);
-      if (wasExclusive && coversAllCopies && this.#isReportable(error)) this.result = error;
+      if (wasFirstAttempt && coversAllCopies && this.#isReportable(error))
+        [this.result, this.refusalScope] = [error, "sole_copy"];
+      else if (isRefusal && this.#isSafeToRetry(error))
+        [this.result, this.refusalScope] = [error, "one_copy"];
     } else if (body?.status === "final" && freshness?.isStale && !transport.allowStaleReads) {
       // The receipt may be of a branch that a recovery has abandoned.
       this.#lastError = freshnessError;
@@ -93,9 +98,10 @@ export class Submission {
     }
   }
 
-  /** Makes `error` the result of a transaction that was never sent, unless someone else may have sent it. */
-  cancelIfExclusive(error: MeterchainError): void {
-    if (performance.now() < this.#exclusiveUntil) this.result = error;
+  /** Continues after a refusal that the caller cannot report. No later one of the same scope is the result. */
+  discardRefusal(): void {
+    if (this.refusalScope === "one_copy") this.#options = { ...this.#options, retriesWithKey: false };
+    this.result = this.refusalScope = undefined;
   }
 
   /** Records an attempt without an answer. */
@@ -105,8 +111,7 @@ export class Submission {
   }
 
   #endAttempt(): void {
-    this.#exclusiveUntil = -Infinity;
-    this.isUnknownToNode = this.shouldRetryAtOnce = false;
+    this.#isFirstAttempt = this.isUnknownToNode = this.shouldRetryAtOnce = false;
   }
 
   #recordPrunedNode(transport: Transport, node: NodeUrl, cause: ApiError): void {
@@ -116,9 +121,18 @@ export class Submission {
       this.result = new UnknownOutcomeError(this.transaction, { cause });
   }
 
+  /** Returns whether `refusal` is the result although another copy may run. An admitted copy probably will. */
+  #isSafeToRetry(refusal: ApiError): boolean {
+    const { retriesWithKey = false, isReplaceable } = this.#options;
+    // A retry would have the same expiry.
+    if (!retriesWithKey || this.#wasAdmitted || refusal.code === "expiry_too_far") return false;
+    if (findIncarnation(this.transaction) === undefined) return false;
+    return (isReplaceable?.(refusal) ?? false) || this.#isReportable(refusal);
+  }
+
   /** Returns whether `refusal` becomes the result once no copy can execute. */
   #isReportable(refusal: ApiError): boolean {
-    if (INCONCLUSIVE_REFUSAL_CODES.includes(refusal.code) || this.#options.awaitsExpiry?.(refusal))
+    if (INCONCLUSIVE_REFUSAL_CODES.includes(refusal.code) || this.#options.isReplaceable?.(refusal))
       return false;
     return !isNodeSpecific(refusal);
   }

@@ -33,7 +33,7 @@ export interface ClientOptions {
   chainId?: string;
   /** Lets a read return a stale answer if no node is current. Show {@link Client.getFreshness} beside it. */
   allowStaleReads?: boolean;
-  /** Holds each signed transaction until its outcome is known. The default is `localStorage` in a page, and memory elsewhere. */
+  /** Holds each signed transaction until its outcome is known. The default is IndexedDB in a page, and memory elsewhere. */
   storage?: Record<string, unknown>;
   /** How long a node may take to start its response before the next node is tried. The default is 1,000. */
   responseTimeoutMs?: number;

@@ -147,7 +147,7 @@ describe("a second tab", () => {
       void client.submitBatch([transaction]);
       await vi.advanceTimersByTimeAsync(2_500);
       // The first tab does this after the refusal of its only copy.
-      if (!staysStored) Reflect.deleteProperty(storage, `meterchain/pending/${transaction.id}`);
+      if (!staysStored) for (const key of Object.keys(storage)) Reflect.deleteProperty(storage, key);
       await vi.advanceTimersByTimeAsync(30_000);
       expect(secondNode.submissions.length > 0).toBe(staysStored);
     },

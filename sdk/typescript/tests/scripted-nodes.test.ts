@@ -280,7 +280,7 @@ describe("a stored transaction", () => {
     const { client, heal } = await connectPlayer([node], { storage });
     const call = client.sendAction(PLAYER, heal);
     await vi.advanceTimersByTimeAsync(30_000);
-    expect(Object.keys(storage)).toContainEqual(expect.stringContaining("pending"));
+    expect(JSON.stringify(storage)).toContain(node.submissions[0]);
     node.height = 300;
     expect(await getOutcome(call)).toMatchObject({ name: "ApiError", code: "allowance_exceeded" });
     expect(storage).toEqual({});

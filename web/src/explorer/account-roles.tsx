@@ -38,16 +38,26 @@ export function RolePanel({
   );
 }
 
-export function SponsorshipPanel({ sponsorship }: { sponsorship: NonNullable<Account["sponsorship"]> }) {
+interface SponsorshipProps {
+  sponsor: Account;
+  sponsorship: NonNullable<Account["sponsorship"]>;
+}
+
+export function SponsorshipPanel({ sponsor, sponsorship }: SponsorshipProps) {
+  const restriction = useQuery(useCallback(() => findRestriction(sponsor), [sponsor])).data;
   return (
     <Panel title="Sponsorship">
       <Details
         values={{
-          "Pays for": <Link to="contracts" id={sponsorship.contract} />,
+          "Offer for": <Link to="contracts" id={sponsorship.contract} />,
           "For each player": `${formatMicroseconds(sponsorship.player_allowance_us)} a day`,
         }}
       />
-      <p class="note">What it pays is charged to its own allowance.</p>
+      <p class={restriction ? "warning" : "note"}>
+        {restriction
+          ? `It pays for nothing while ${restriction}.`
+          : "What it pays is charged to its own allowance."}
+      </p>
     </Panel>
   );
 }
@@ -88,11 +98,11 @@ interface SponsoredWindowsProps {
 }
 
 /** Says why `sponsor` pays for nothing, whatever its allowance. */
-async function describeRestriction({ is_banned, sponsorship }: Account): Promise<string | undefined> {
+async function findRestriction({ is_banned, sponsorship }: Account): Promise<string | undefined> {
   if (!sponsorship) return undefined;
-  if (is_banned) return "cannot be used while the sponsor is banned.";
+  if (is_banned) return "the sponsor is banned";
   const contract = await findContract(sponsorship.contract);
-  return contract?.is_paused ? "cannot be used while the contract is paused." : undefined;
+  return contract?.is_paused ? "the contract is paused" : undefined;
 }
 
 export function SponsoredWindows({ name, requiredUs, describeAvailability }: SponsoredWindowsProps) {
@@ -107,11 +117,13 @@ export function SponsoredWindows({ name, requiredUs, describeAvailability }: Spo
           client.getAccount(sponsorName, { requiredUs }),
         ]);
         const window = account.sponsored_cpu ?? account.cpu;
+        const restriction = await findRestriction(sponsor);
         return {
           sponsor,
           window,
-          availability:
-            (await describeRestriction(sponsor)) ?? describeAvailability(account, [window, sponsor.cpu]),
+          availability: restriction
+            ? `cannot be used while ${restriction}.`
+            : describeAvailability(account, [window, sponsor.cpu]),
         };
       }),
     );

@@ -2,190 +2,66 @@
 
 import { type Account, type ChainInfo, SecretKey, type Signer } from "@meterchain/client";
 
-import { IndexedStore, WRITE_RETRY_INTERVAL_MS } from "../../../sdk/typescript/src/indexed-store.js";
 import { BASE_URL, client } from "../common/client.js";
 import { loadOptionalAccount } from "./accounts.js";
-import { CONTRACT_NAME, replaceSession, type Session } from "./session.js";
-import { storeText, useStoredText } from "./storage.js";
+import { importLegacyKeys } from "./legacy-keys.js";
+import { CONTRACT_NAME, createSessionRecord } from "./session.js";
+import { type GuestRecord, loadKeys, updateKeys, useStoredKeys } from "./storage.js";
 
 const SIGN_UP_URL = new URL("sign-up", BASE_URL);
 const SIGN_UP_TIMEOUT_MS = 30_000;
 const UNAVAILABLE_MESSAGE = "The sign-up service is not answering. Try again in a moment.";
 const REPLACED_KEY_MESSAGE = "The key on this device was changed in the meantime.";
-const STORAGE_FAILURE_MESSAGE =
-  "This browser cannot save the account's key. Free some disk space and try again.";
+const MAX_KEY_FILE_BYTES = 1_024;
 /** The service names an account with this prefix and this many digits of its first key. */
 const NAME_PREFIX = "guest-";
 const NAME_DIGIT_COUNT = 12;
 
-/** Exceeds the number of keys that players can remove before `localStorage` reaches the disk. */
-const MAX_REMOVED_KEY_COUNT = 32;
-const GUEST_FIELDS = ["key", "state", "account"] as const;
-
-type GuestFields = Partial<Record<(typeof GUEST_FIELDS)[number], string | undefined>>;
-
-/** For each chain, a copy of the guest's fields. A crash of the browser loses the latest writes to `localStorage`. */
-const keyBackups = new IndexedStore<GuestFields & { id: string; removedPublicKeys?: string[] }>("guest-keys");
-
 /** The guest's key is not on the account until the staff have recovered it. */
 export class PendingRecoveryError extends Error {}
 
-export interface Guest {
-  account: string;
-  keys: [SecretKey];
+export async function loadGuest(chain: ChainInfo): Promise<GuestRecord | undefined> {
+  return (await loadKeys(chain)).guests[0];
 }
 
-/** Whether the player has a copy of the key, and whether the key was made for the staff to put on the account. */
-type GuestState = "saved" | "recovering" | "recovering-saved";
-
-export function isRecovering(state: string | null): boolean {
-  return state === "recovering" || state === "recovering-saved";
+export function useGuest(chain: ChainInfo): Partial<GuestRecord> {
+  return useStoredKeys(chain).guests[0] ?? {};
 }
 
-function getStorageKey(chain: ChainInfo, field: keyof GuestFields | "public-key"): string {
-  return `meterchain/${chain.chain_id}/guest/${field}`;
-}
-
-/** No component keeps the result, so a key that any tab has removed is gone at once. */
-export function readGuest(chain: ChainInfo): Guest | undefined {
-  const account = localStorage.getItem(getStorageKey(chain, "account"));
-  const secret = localStorage.getItem(getStorageKey(chain, "key"));
-  return account && secret ? { account, keys: [SecretKey.fromHex(secret)] } : undefined;
-}
-
-/** Follows the guest's name and state, without the key. */
-export function useGuest(chain: ChainInfo) {
-  const account = useStoredText(getStorageKey(chain, "account"));
-  return { account, state: useStoredText(getStorageKey(chain, "state")) as GuestState | null };
-}
-
-function readGuestFields(chain: ChainInfo): GuestFields {
-  return Object.fromEntries(
-    GUEST_FIELDS.map((field) => [field, localStorage.getItem(getStorageKey(chain, field)) ?? undefined]),
-  );
-}
-
-function writeGuestFields(chain: ChainInfo, fields: GuestFields): void {
-  // Another tab must not read the previous account with the new key.
-  if (fields.key !== readGuestFields(chain).key) storeText(getStorageKey(chain, "account"), undefined);
-  for (const field of GUEST_FIELDS) storeText(getStorageKey(chain, field), fields[field]);
-  // This reaches the disk no earlier than the key, and stays as long as its backup. So no crash leaves it without the key.
-  if (fields.key) storeText(getStorageKey(chain, "public-key"), SecretKey.fromHex(fields.key).publicKey);
-}
-
-/**
- * Replaces the fields in `localStorage` at once, and resolves once their backup is on disk, or to false if that write fails.
- * With `keepsOtherKey`, the backup of a key that a crash has lost from `localStorage` is restored instead of replaced.
- * A repeated write passes the `previousKey` that its first attempt has removed from `localStorage`.
- */
-async function commitGuestFields(
-  chain: ChainInfo,
-  fields: GuestFields,
-  { keepsOtherKey = false, previousKey = readGuestFields(chain).key } = {},
-): Promise<boolean | undefined> {
-  const id = chain.chain_id;
-  const previousPublicKey = localStorage.getItem(getStorageKey(chain, "public-key"));
-  writeGuestFields(chain, fields);
-  // A key of release 0.3.0 has no public key, whose absence shows that `localStorage` has lost the backup's key.
-  const defersPublicKey = keepsOtherKey && fields.key !== undefined && !previousPublicKey;
-  if (defersPublicKey) storeText(getStorageKey(chain, "public-key"), undefined);
-  const isCommitted = await keyBackups.updateRecords((records, store) => {
-    const backup = records.find((record) => record.id === id);
-    const removedKeys = new Set(backup?.removedPublicKeys);
-    const replacedKey = previousKey ? SecretKey.fromHex(previousKey).publicKey : previousPublicKey;
-    // A backup that has never seen the key in `localStorage` is the older one: that key's write has failed.
-    const isOtherKey =
-      backup?.key &&
-      (replacedKey && previousPublicKey ? removedKeys.has(replacedKey) : backup.key !== previousKey);
-    const keptBackup = keepsOtherKey && isOtherKey ? backup : undefined;
-    if (keptBackup) void restoreGuest(chain);
-    if (keptBackup && fields.key) return;
-    if (defersPublicKey && previousKey === readGuestFields(chain).key)
-      storeText(getStorageKey(chain, "public-key"), replacedKey ?? undefined);
-    if (previousPublicKey) removedKeys.add(previousPublicKey);
-    if (previousKey) removedKeys.add(SecretKey.fromHex(previousKey).publicKey);
-    if (backup?.key && !keptBackup) removedKeys.add(SecretKey.fromHex(backup.key).publicKey);
-    if (fields.key) removedKeys.delete(SecretKey.fromHex(fields.key).publicKey);
-    const removedPublicKeys = [...removedKeys].slice(-MAX_REMOVED_KEY_COUNT);
-    store.put({ ...(keptBackup ?? fields), id, removedPublicKeys });
-  }, "strict");
-  if (isCommitted && !fields.key && !readGuestFields(chain).key)
-    storeText(getStorageKey(chain, "public-key"), undefined);
-  return isCommitted;
-}
-
-function setGuestState(chain: ChainInfo, state: GuestState | undefined): void {
-  void commitGuestFields(chain, { ...readGuestFields(chain), state }, { keepsOtherKey: true });
-}
-
-/** Resolves once the removal is on disk, or another key is stored. Calls `onFailure` after each failed write. */
-export async function removeGuest(chain: ChainInfo, onFailure: () => void): Promise<void> {
-  const previousKey = readGuestFields(chain).key;
-  while ((await commitGuestFields(chain, {}, { keepsOtherKey: true, previousKey })) === false) {
-    onFailure();
-    await new Promise((resolve) => setTimeout(resolve, WRITE_RETRY_INTERVAL_MS));
-    if (readGuestFields(chain).key) return;
-  }
-}
-
-/**
- * Repeats the changes that a crash has undone, and a removal that the backup has missed. A key that the backup does
- * not know stays, because it may have no copy. Resolves to false if the backup is unreadable.
- */
-export function restoreGuest(chain: ChainInfo): Promise<boolean | undefined> {
-  return keyBackups.updateRecords((records) => {
-    const backup = records.find(({ id }) => id === chain.chain_id);
-    if (!backup) return;
-    const { key, account } = readGuestFields(chain);
-    const publicKey = localStorage.getItem(getStorageKey(chain, "public-key"));
-    if (backup.key && backup.key !== key && SecretKey.fromHex(backup.key).publicKey === publicKey) {
-      void commitGuestFields(chain, readGuestFields(chain));
-      return;
-    }
-    const isRemoved = key && backup.removedPublicKeys?.includes(SecretKey.fromHex(key).publicKey);
-    // A key is removed only after its session has ended.
-    if (isRemoved) replaceSession(chain, undefined);
-    if (!key || isRemoved || (key === backup.key && !account)) writeGuestFields(chain, backup);
-    if (!readGuestFields(chain).key) storeText(getStorageKey(chain, "public-key"), undefined);
+/** Sets `fields` of the guest with the secret `key`, and returns whether that is still stored. */
+export function updateGuest(chain: ChainInfo, key: string, fields: Partial<GuestRecord>): Promise<boolean> {
+  return updateKeys(chain, ({ guests }) => {
+    const guest = guests.find((candidate) => candidate.key === key);
+    Object.assign(guest ?? {}, fields);
+    return guest !== undefined;
   });
 }
 
-/** Precedes each change of the key, which overwrites the backup. That may hold the only copy of a key. */
-async function requireRestoredGuest(chain: ChainInfo): Promise<void> {
-  if ((await restoreGuest(chain)) === false) throw new Error(STORAGE_FAILURE_MESSAGE);
-}
-
-/** Records that the account has the guest's key. */
-export function finishRecovery(chain: ChainInfo): void {
-  const state = localStorage.getItem(getStorageKey(chain, "state"));
-  if (isRecovering(state)) setGuestState(chain, state === "recovering" ? undefined : "saved");
-}
-
-/**
- * Stores `guest`. Returns false if that would remove another key, and the player declines. Throws and keeps the
- * previous key if the write of the backup fails.
- */
-export async function replaceGuest(
-  chain: ChainInfo,
-  { account, keys: [key] }: Guest,
-  state: GuestState,
-): Promise<boolean> {
-  await requireRestoredGuest(chain);
-  // Beside a key of release 0.3.0, the backup can hold the only copy of another.
-  const backup = (await keyBackups.readRecords())?.find(({ id }) => id === chain.chain_id);
-  const previous = readGuestFields(chain);
-  const previousPublicKey = localStorage.getItem(getStorageKey(chain, "public-key")) ?? undefined;
-  const names = [previous, previousPublicKey ? undefined : backup].flatMap((fields) =>
-    fields?.key && fields.account && fields.key !== key.toHex() ? [fields.account] : [],
+/** Makes the guest with the secret `key` the one that the page uses. */
+export async function selectGuest(chain: ChainInfo, key: string): Promise<void> {
+  await updateKeys(chain, ({ guests }) =>
+    guests.sort((left, right) => Number(right.key === key) - Number(left.key === key)),
   );
-  const question = `This replaces the key of ${[...new Set(names)].join(" and of ")} on this device. Without a saved copy, it is lost. Continue?`;
-  if (names.length > 0 && !confirm(question)) return false;
-  if ((await commitGuestFields(chain, { key: key.toHex(), state, account })) !== false) return true;
-  if (readGuestFields(chain).key === key.toHex()) {
-    writeGuestFields(chain, previous);
-    storeText(getStorageKey(chain, "public-key"), previousPublicKey);
-  }
-  throw new Error(STORAGE_FAILURE_MESSAGE);
+}
+
+export async function removeGuest(chain: ChainInfo, key: string): Promise<void> {
+  await updateKeys(chain, (keys) => (keys.guests = keys.guests.filter((guest) => guest.key !== key)));
+}
+
+/** Stores `guest` in place of the current one. Returns false if that would remove another key, and the player declines. */
+export async function replaceGuest(chain: ChainInfo, guest: GuestRecord): Promise<boolean> {
+  const { guests: previousGuests } = await loadKeys(chain);
+  const replaced = previousGuests.find(({ key }) => key === guest.key) ?? previousGuests[0];
+  const question = `This replaces the key of ${replaced?.account ?? ""} on this device. Without a saved copy, it is lost. Continue?`;
+  if (replaced?.account && replaced.key !== guest.key && !confirm(question)) return false;
+  // What another tab has stored since the question stays.
+  const isReplaced = ({ key, account }: GuestRecord) =>
+    key === guest.key || (key === replaced?.key && account === replaced.account);
+  await updateKeys(
+    chain,
+    (keys) => (keys.guests = [guest, ...keys.guests.filter((other) => !isReplaced(other))]),
+  );
+  return true;
 }
 
 export function isGuestName(name: string): boolean {
@@ -202,15 +78,30 @@ export function findSecretKey(text: string): SecretKey | undefined {
   return digits === undefined ? undefined : SecretKey.fromHex(digits);
 }
 
-export function downloadGuestKey(chain: ChainInfo): void {
-  const guest = readGuest(chain);
-  if (!guest) return;
+export function readKeyFile(file: File): Promise<string> {
+  return file.slice(0, MAX_KEY_FILE_BYTES).text();
+}
+
+/** Starts a download, which the browser or the player may still refuse or cancel. */
+export function downloadKey({ key, account = "guest" }: GuestRecord): void {
   const link = document.createElement("a");
-  link.download = `${guest.account}.key`;
-  link.href = `data:application/octet-stream,${guest.keys[0].toHex()}`;
+  link.download = `${account}.key`;
+  link.href = `data:application/octet-stream,${key}`;
   link.click();
-  const state = localStorage.getItem(getStorageKey(chain, "state"));
-  setGuestState(chain, isRecovering(state) ? "recovering-saved" : "saved");
+}
+
+export async function downloadGuestKey(chain: ChainInfo): Promise<void> {
+  const guest = await loadGuest(chain);
+  if (guest) downloadKey(guest);
+}
+
+/** Counts the guest's key as saved if `file` holds it. */
+export async function verifyKeyFile(chain: ChainInfo, file: File): Promise<void> {
+  const [key, guest] = [findSecretKey(await readKeyFile(file))?.toHex(), await loadGuest(chain)];
+  if (!guest) return;
+  if (key !== guest.key)
+    throw new Error(`That file does not hold the key of ${guest.account ?? ""}. Save the key again.`);
+  await updateGuest(chain, key, { isSaved: true });
 }
 
 /** Stores the key in `text` as in {@link replaceGuest}. A recovered account is not named after its key, so `names` are tried too. */
@@ -223,41 +114,41 @@ export async function importGuestKey(chain: ChainInfo, text: string, names: stri
   ]) {
     const account = await loadOptionalAccount(name);
     if (account && isAccountKey(account, key))
-      return replaceGuest(chain, { account: name, keys: [key] }, "saved");
+      return replaceGuest(chain, { account: name, key: key.toHex(), isSaved: true });
   }
   throw new Error(
     "No guest account has this key. If the staff have recovered your account, enter its guest name and load the key from after the recovery.",
   );
 }
 
-/** Approves a new session key with the guest's key. */
-export async function createGuestSession(chain: ChainInfo): Promise<Session> {
-  const getGuest = () =>
-    readGuest(chain) ?? Promise.reject(new Error("The account's key was removed from this device."));
-  const guest = await getGuest();
-  if (!isAccountKey(await client.getAccount(guest.account), guest.keys[0]))
-    throw isRecovering(localStorage.getItem(getStorageKey(chain, "state")))
-      ? new PendingRecoveryError(
-          `The staff have not recovered ${guest.account} yet. Show them the command above.`,
-        )
+/** Approves a new session key with the guest's key, and stores it. */
+export async function startGuestSession(chain: ChainInfo): Promise<void> {
+  const guest = await loadGuest(chain);
+  if (!guest?.account) throw new Error("The account's key was removed from this device.");
+  const { account } = guest;
+  const key = SecretKey.fromHex(guest.key);
+  if (!isAccountKey(await client.getAccount(account), key))
+    throw guest.isRecovering
+      ? new PendingRecoveryError(`The staff have not recovered ${account} yet. Show them the command above.`)
       : new Error(
-          `This key no longer belongs to ${guest.account}. Load the current key, or choose “I lost my key”.`,
+          `This key no longer belongs to ${account}. Load the current key, or choose “I lost my key”.`,
         );
-  const session = await client.createSession(guest, CONTRACT_NAME);
-  // Any tab may have removed or replaced the key during the approval.
-  if ((await getGuest()).keys[0].publicKey !== guest.keys[0].publicKey) throw new Error(REPLACED_KEY_MESSAGE);
-  finishRecovery(chain);
-  return session;
+  const session = createSessionRecord(await client.createSession({ account, keys: [key] }, CONTRACT_NAME));
+  const isStarted = await updateKeys(chain, (keys) => {
+    const [current] = keys.guests;
+    // Any tab may have removed or replaced the key during the approval.
+    if (current?.key !== guest.key) return false;
+    [current.isRecovering, keys.session] = [false, session];
+    return true;
+  });
+  if (!isStarted) throw new Error(REPLACED_KEY_MESSAGE);
 }
 
-/** Returns whether the page has a full key of `account`. */
-export function hasFullKey(chain: ChainInfo, account: string): boolean {
-  return chain.is_devnet || readGuest(chain)?.account === account;
-}
-
-export async function getFullSigner(chain: ChainInfo, account: string): Promise<Signer> {
-  const guest = readGuest(chain);
-  return guest?.account === account ? guest : client.getDevnetSigner(account);
+/** Returns `account` with a full key, if the page has one. */
+export async function findFullSigner(chain: ChainInfo, account: string): Promise<Signer | undefined> {
+  const guest = await loadGuest(chain);
+  if (guest?.account === account) return { account, keys: [SecretKey.fromHex(guest.key)] };
+  return chain.is_devnet ? client.getDevnetSigner(account) : undefined;
 }
 
 /** Returns whether the page's origin has a sign-up service. A node by itself answers 404. */
@@ -267,20 +158,23 @@ export async function detectSignUpService(): Promise<boolean> {
   return ok;
 }
 
-/** Creates the account. The key is stored first, so a retry after a lost response or a crash finds the same account. */
+/**
+ * Creates the account, unless this browser has a guest. The key is stored first, so another tab, or a retry after a
+ * lost response or a crash, finds the same account.
+ */
 export async function createGuest(chain: ChainInfo): Promise<void> {
-  await requireRestoredGuest(chain);
-  const restored = readGuest(chain);
-  if (restored)
-    throw new Error(`No account was created, because this device has the key of ${restored.account}.`);
-  const secret = readGuestFields(chain).key;
-  const key = secret ? SecretKey.fromHex(secret) : SecretKey.generate();
-  if ((await commitGuestFields(chain, { key: key.toHex() })) === false)
-    throw new Error(STORAGE_FAILURE_MESSAGE);
+  // A page of an earlier release may have created one since this page was loaded.
+  await importLegacyKeys(chain);
+  const guest = await updateKeys(chain, (keys) => {
+    const [first = { key: SecretKey.generate().toHex() }, ...others] = keys.guests;
+    keys.guests = [first, ...others];
+    return first;
+  });
+  if (guest.account) return;
   const response = await fetch(SIGN_UP_URL, {
     method: "POST",
     headers: { "content-type": "application/json" },
-    body: JSON.stringify({ public_key: key.publicKey }),
+    body: JSON.stringify({ public_key: SecretKey.fromHex(guest.key).publicKey }),
     signal: AbortSignal.timeout(SIGN_UP_TIMEOUT_MS),
   }).catch((cause: unknown) => {
     throw new Error(UNAVAILABLE_MESSAGE, { cause });
@@ -290,10 +184,8 @@ export async function createGuest(chain: ChainInfo): Promise<void> {
     response.headers.get("content-type")?.startsWith("text/plain") && response.status !== 502;
   if (!response.ok) throw new Error(isPlainText ? await response.text() : UNAVAILABLE_MESSAGE);
   const { account, height } = (await response.json()) as { account: string; height: number };
-  // A key that was loaded during the request keeps its own name. The new account is still empty.
-  if (localStorage.getItem(getStorageKey(chain, "key")) !== key.toHex())
-    throw new Error(REPLACED_KEY_MESSAGE);
-  await commitGuestFields(chain, { ...readGuestFields(chain), account });
+  // A key that was loaded during the request has replaced this one. The new account is still empty.
+  if (!(await updateGuest(chain, guest.key, { account }))) throw new Error(REPLACED_KEY_MESSAGE);
   // The service may use a node that is ahead of the page's.
   await client.getBlockSummary(height);
 }

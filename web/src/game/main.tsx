@@ -1,41 +1,47 @@
-import { createRemoveKeyAction } from "@meterchain/client";
+import { type ChainInfo, createRemoveKeyAction } from "@meterchain/client";
 import { render } from "preact";
+import { useCallback } from "preact/hooks";
 
 import { client } from "../common/client.js";
 import { ErrorAlert, Header, QueryResult } from "../common/components.js";
 import { useQuery } from "../common/query.js";
 import { isLive, StaleNotice, useNodeStatus } from "../common/status.js";
 import { abi } from "./abi.js";
-import { getFullSigner, hasFullKey, restoreGuest } from "./guest.js";
+import { downloadKey, findFullSigner } from "./guest.js";
+import { findLegacyGuest, importLegacyKeys } from "./legacy-keys.js";
 import { AVAILABILITY_REFRESH_INTERVAL_MS, PlayerView } from "./player.js";
 import { ReturningGuestPanel } from "./returning-guest.js";
-import { CONTRACT_NAME, type GameContext, removeEndedSession, type Session, useSession } from "./session.js";
+import { CONTRACT_NAME, type GameContext, replaceSession, type Session, useSession } from "./session.js";
 import { SignInForm } from "./sign-in.js";
 import { SaveKeyNotice, SignUpPanel } from "./sign-up.js";
-import { isStorageAvailable } from "./storage.js";
+import { loadKeys, useOtherTabs } from "./storage.js";
 import { useTask } from "./task.js";
 
-async function loadGame() {
-  const [chain, arcade] = await Promise.all([client.getChain(), client.loadContract(CONTRACT_NAME, abi)]);
-  if (isStorageAvailable()) await Promise.all([restoreGuest(chain), removeEndedSession(chain)]);
-  return [chain, arcade] as const;
+const KEPT_KEY_MESSAGE =
+  "You are signed out. The session key could not be removed, and expires within an hour.";
+
+function loadGame() {
+  return Promise.all([client.getChain(), client.loadContract(CONTRACT_NAME, abi)]);
+}
+
+/** Removing a key takes a full key. Without one, the discarded key just expires. */
+async function removeSessionKey(chain: ChainInfo, { account, keys: [key] }: Session) {
+  const signer = await findFullSigner(chain, account);
+  if (!signer) return;
+  if (!(await client.getAccount(account)).keys.some(({ public_key }) => public_key === key.publicKey)) return;
+  // Repeating this is harmless, so it is not stored, and a player who signs out leaves nothing on the device.
+  await client.submitTransaction(await client.signAction(signer, createRemoveKeyAction(key.publicKey)));
 }
 
 function Game({ chain, arcade }: Omit<GameContext, "session">) {
-  const [session, storeSession] = useSession(chain);
+  useOtherTabs(chain);
+  const session = useSession(chain);
   const status = useNodeStatus(AVAILABILITY_REFRESH_INTERVAL_MS);
-  const { error, runTask } = useTask();
-  function endSession({ account, keys: [key] }: Session) {
-    storeSession(undefined);
-    // Removing a key takes a full key. Without one, the discarded key just expires.
-    if (!hasFullKey(chain, account)) return;
-    runTask(async () => {
-      const signer = await getFullSigner(chain, account);
-      if (!(await client.getAccount(account)).keys.some(({ public_key }) => public_key === key.publicKey))
-        return;
-      // Repeating this is harmless, so it is not stored, and a player who signs out leaves nothing on the device.
-      await client.submitTransaction(await client.signAction(signer, createRemoveKeyAction(key.publicKey)));
-    });
+  const [signOut, keyRemoval] = [useTask(), useTask()];
+  function endSession(endedSession: Session) {
+    // The player may remove the full key as soon as the session has ended.
+    keyRemoval.runTask(() => removeSessionKey(chain, endedSession));
+    signOut.runTask(() => replaceSession(chain, undefined));
   }
   return (
     <>
@@ -53,17 +59,14 @@ function Game({ chain, arcade }: Omit<GameContext, "session">) {
           <div>
             <button onClick={() => endSession(session)}>End session</button>
           </div>
+          <ErrorAlert error={signOut.error} />
         </>
       ) : (
         <>
-          <ErrorAlert
-            error={
-              error && "You are signed out. The session key could not be removed, and expires within an hour."
-            }
-          />
-          <SignUpPanel chain={chain} onSignIn={storeSession} />
-          <SignInForm chain={chain} onSignIn={storeSession} />
-          <ReturningGuestPanel chain={chain} onSignIn={storeSession} />
+          <ErrorAlert error={keyRemoval.error && KEPT_KEY_MESSAGE} />
+          <SignUpPanel chain={chain} />
+          <SignInForm chain={chain} />
+          <ReturningGuestPanel chain={chain} />
         </>
       )}
     </>
@@ -76,15 +79,27 @@ function GamePage() {
       <Header page="game" />
       <main>
         <QueryResult query={useQuery(loadGame)}>
-          {([chain, arcade]) =>
-            isStorageAvailable() ? (
-              <Game chain={chain} arcade={arcade} />
-            ) : (
-              <ErrorAlert error="The game keeps your keys in this browser, which blocks its storage. Allow site data, and reload the page." />
-            )
-          }
+          {([chain, arcade]) => <KeyLoader chain={chain} arcade={arcade} />}
         </QueryResult>
       </main>
+    </>
+  );
+}
+
+/** Shows the game once the stored keys are readable. */
+function KeyLoader({ chain, arcade }: Omit<GameContext, "session">) {
+  const loadStoredKeys = useCallback(() => importLegacyKeys(chain).then(() => loadKeys(chain)), [chain]);
+  const { data, error } = useQuery(loadStoredKeys);
+  if (data) return <Game chain={chain} arcade={arcade} />;
+  const guest = error ? findLegacyGuest(chain) : undefined;
+  return (
+    <>
+      <ErrorAlert error={error} />
+      {guest?.account && (
+        <div>
+          <button onClick={() => downloadKey(guest)}>Save the key of {guest.account}</button>
+        </div>
+      )}
     </>
   );
 }

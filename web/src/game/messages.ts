@@ -42,7 +42,7 @@ const MESSAGES = new Map([
   ],
   [
     "storage_failed",
-    "This was not sent, because the browser cannot save it. Free some disk space and try again.",
+    "This was not sent, because the browser cannot save it. Allow site data or free some disk space, and try again.",
   ],
   ["pending_limit", "Your earlier actions are still waiting. Try again in a moment."],
   ["mempool_full", "The arcade is busy, and nothing was charged. Try again in a moment."],

@@ -6,7 +6,7 @@ import { ErrorAlert, Panel } from "../common/components.js";
 import { describeConnectionError } from "../common/format.js";
 import { loadOwedCalls } from "../common/owed-calls.js";
 import { reloadQueries, useQuery } from "../common/query.js";
-import { getFullSigner, hasFullKey } from "./guest.js";
+import { findFullSigner, useGuest } from "./guest.js";
 import { CONTRACT_NAME, type GameContext } from "./session.js";
 import { useTask } from "./task.js";
 
@@ -30,9 +30,11 @@ export function OwedPayouts({ chain, session: { account } }: Omit<GameContext, "
   );
   const { data: calls = [], error: loadError } = useQuery(loadCalls, getRefreshIntervalMs);
   const { isRunning, error, runTask } = useTask();
+  const hasFullKey = useGuest(chain).account === account || chain.is_devnet;
   async function collectPayout(id: string) {
     try {
-      await client.retryCall(await getFullSigner(chain, account), id);
+      const signer = await findFullSigner(chain, account);
+      if (signer) await client.retryCall(signer, id);
     } catch (cause) {
       if (!(cause instanceof MeterchainError && cause.code === "call_not_owed")) throw cause;
     }
@@ -46,7 +48,7 @@ export function OwedPayouts({ chain, session: { account } }: Omit<GameContext, "
       {calls.map(({ id, height }) => (
         <div key={id} class="controls">
           <a href={`explorer#/calls/${id}`}>Payout from height {height}</a>
-          {hasFullKey(chain, account) && (
+          {hasFullKey && (
             <button disabled={isRunning} onClick={() => runTask(() => collectPayout(id))}>
               Collect
             </button>

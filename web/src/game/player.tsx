@@ -17,6 +17,8 @@ const IDLE_REFRESH_INTERVAL_MS = 30_000;
 /** For the node's status, and for a ban or a pause, which leave the player nothing to click. */
 export const AVAILABILITY_REFRESH_INTERVAL_MS = 10_000;
 const WAITING_REFRESH_INTERVAL_MS = 500;
+/** The buttons are disabled for less than this in an ordinary purchase. */
+const SLOW_NODE_NOTICE_DELAY_MS = 2_000;
 const INVENTORY_PAGE_SIZE = 30n;
 
 /** Loads the items before the serial number `requestedEnd`, by default the newest, in descending order. */
@@ -54,7 +56,7 @@ async function loadPlayer(context: GameContext, inventoryEnd: bigint | undefined
     coinCount,
     chest,
     inventory,
-    keyStatus: checkKeyStatus(chain, session, account),
+    keyStatus: await checkKeyStatus(chain, session, account),
   };
 }
 
@@ -87,6 +89,11 @@ export function PlayerView({ arcade, chain, session, isLive }: GameContext & { i
   useEffect(() => {
     if (needsApproval && failure) clearFailure();
   }, [needsApproval, failure, clearFailure]);
+  // A pending transaction and a failed query have their own messages.
+  const isWaitingForNode =
+    purchases.pendingActions.length === 0 &&
+    !query.error &&
+    (purchases.isBusy || query.data?.purchase !== latestPurchase);
   return (
     <QueryResult query={query}>
       {({ account, restriction, coinCount, chest, inventory, keyStatus, purchase }) => {
@@ -101,6 +108,7 @@ export function PlayerView({ arcade, chain, session, isLive }: GameContext & { i
         return keyStatus === "approved" || account.is_banned ? (
           <>
             <ErrorAlert error={restriction} />
+            {isWaitingForNode && <SlowNodeNotice />}
             <Statistics
               values={{
                 Player: <a href={`explorer#/accounts/${account.name}`}>{account.name}</a>,
@@ -126,6 +134,20 @@ export function PlayerView({ arcade, chain, session, isLive }: GameContext & { i
         );
       }}
     </QueryResult>
+  );
+}
+
+function SlowNodeNotice() {
+  const [isDue, setIsDue] = useState(false);
+  useEffect(() => {
+    const timer = setTimeout(() => setIsDue(true), SLOW_NODE_NOTICE_DELAY_MS);
+    return () => clearTimeout(timer);
+  }, []);
+  if (!isDue) return null;
+  return (
+    <p class="warning" aria-live="polite">
+      The node is slow to answer. The buttons work again once it has, or the request has timed out.
+    </p>
   );
 }
 

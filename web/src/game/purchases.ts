@@ -53,7 +53,7 @@ export function usePurchases({ chain, arcade, session }: GameContext) {
 
   function handleClick(action: GameAction, { timeStamp }: MouseEvent) {
     // A transaction can be final before the second click, which would then hit the next offer.
-    if (timeStamp - lastClickTimeRef.current < DOUBLE_CLICK_MS || !isStored(chain, session)) return;
+    if (timeStamp - lastClickTimeRef.current < DOUBLE_CLICK_MS) return;
     lastClickTimeRef.current = timeStamp;
     setDebouncing(true);
     setTimeout(() => setDebouncing(false), DOUBLE_CLICK_MS);
@@ -61,6 +61,7 @@ export function usePurchases({ chain, arcade, session }: GameContext) {
       setFailure(undefined);
       startTimeRef.current = timeStamp;
       try {
+        if (!(await isStored(chain, session))) return;
         await client.sendAction(
           session,
           action === "open_pack"

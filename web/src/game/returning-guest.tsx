@@ -3,20 +3,12 @@ import { useState } from "preact/hooks";
 
 import { ErrorAlert } from "../common/components.js";
 import { findAccount } from "./accounts.js";
-import { createGuestSession, importGuestKey, isGuestName, replaceGuest } from "./guest.js";
+import { importGuestKey, isGuestName, readKeyFile, replaceGuest, startGuestSession } from "./guest.js";
 import { describeSignInError } from "./messages.js";
-import type { Session } from "./session.js";
 import { useTask } from "./task.js";
 
-const MAX_KEY_FILE_BYTES = 1_024;
-
-interface ReturningGuestProps {
-  chain: ChainInfo;
-  onSignIn: (session: Session) => void;
-}
-
 /** Loads a guest's saved key, or starts the recovery of an account whose key is lost. */
-export function ReturningGuestPanel({ chain, onSignIn }: ReturningGuestProps) {
+export function ReturningGuestPanel({ chain }: { chain: ChainInfo }) {
   const [keyText, setKeyText] = useState("");
   const [accountText, setAccountText] = useState("");
   const { isRunning, error, runTask } = useTask();
@@ -25,11 +17,11 @@ export function ReturningGuestPanel({ chain, onSignIn }: ReturningGuestProps) {
     if (!(await importGuestKey(chain, text, names))) return;
     // Otherwise the field would keep a copy that “Remove the key” does not remove.
     setKeyText("");
-    onSignIn(await createGuestSession(chain));
+    await startGuestSession(chain);
   }
   function loadFile(input: HTMLInputElement) {
     const file = input.files?.[0];
-    if (file) runTask(async () => loadKey(await file.slice(0, MAX_KEY_FILE_BYTES).text(), file.name));
+    if (file) runTask(async () => loadKey(await readKeyFile(file), file.name));
     // The same file can then be chosen again.
     input.value = "";
   }
@@ -43,7 +35,7 @@ export function ReturningGuestPanel({ chain, onSignIn }: ReturningGuestProps) {
     const { name } = await findAccount(chain, accountText);
     if (!isGuestName(name))
       throw new Error(`${name} is not a guest's account. Ask the arcade's staff for help.`);
-    if (await replaceGuest(chain, { account: name, keys: [SecretKey.generate()] }, "recovering"))
+    if (await replaceGuest(chain, { account: name, key: SecretKey.generate().toHex(), isRecovering: true }))
       scrollTo(0, 0);
   }
   return (

@@ -1,4 +1,4 @@
-import { type ChainInfo, SecretKey } from "@meterchain/client";
+import { type ChainInfo, formatPublicKey, SecretKey } from "@meterchain/client";
 import { useState } from "preact/hooks";
 
 import { BASE_URL, client } from "../common/client.js";
@@ -7,51 +7,48 @@ import { reloadQueries } from "../common/query.js";
 import { findAccount } from "./accounts.js";
 import { Artwork, CHEST_PATH } from "./artwork.js";
 import {
-  createGuestSession,
+  findFullSigner,
   findSecretKey,
-  getFullSigner,
-  hasFullKey,
   importGuestKey,
   isGuestName,
-  isRecovering,
+  loadGuest,
   PendingRecoveryError,
-  readGuest,
+  startGuestSession,
   useGuest,
 } from "./guest.js";
 import { BANNED_MESSAGE, describeSignInError } from "./messages.js";
-import { CONTRACT_NAME, type KeyStatus, type Session } from "./session.js";
+import { CONTRACT_NAME, type KeyStatus, replaceSession, type Session } from "./session.js";
 import { useTask } from "./task.js";
 
+/** Does nothing unless the page has a full key of the account. */
 async function approveSession(chain: ChainInfo, { account, keys: [key] }: Session) {
-  await client.createSession(await getFullSigner(chain, account), CONTRACT_NAME, { key });
+  const owner = await findFullSigner(chain, account);
+  if (owner) await client.createSession(owner, CONTRACT_NAME, { key });
 }
 
-export function SignInForm({ chain, onSignIn }: { chain: ChainInfo; onSignIn: (session: Session) => void }) {
+export function SignInForm({ chain }: { chain: ChainInfo }) {
   const [text, setText] = useState(chain.is_devnet ? "player0" : "");
   const { isRunning, error, runTask } = useTask();
-  const { state } = useGuest(chain);
-  const isErrorOutdated = error instanceof PendingRecoveryError && !isRecovering(state);
+  const { isRecovering } = useGuest(chain);
+  const isErrorOutdated = error instanceof PendingRecoveryError && !isRecovering;
   function submitForm(event: Event) {
     event.preventDefault();
     runTask(async () => {
       if (findSecretKey(text)) {
         setText("");
-        if (await importGuestKey(chain, text)) onSignIn(await createGuestSession(chain));
+        if (await importGuestKey(chain, text)) await startGuestSession(chain);
         return;
       }
       const { name, is_banned } = await findAccount(chain, text);
       if (is_banned) throw new Error(BANNED_MESSAGE);
-      if (isGuestName(name) && readGuest(chain)?.account !== name)
+      if ((await loadGuest(chain))?.account === name) return startGuestSession(chain);
+      if (isGuestName(name))
         throw new Error(
           `This device does not have the key of ${name}. Load it below, or choose “I lost my key”.`,
         );
-      if (readGuest(chain)?.account === name) {
-        onSignIn(await createGuestSession(chain));
-        return;
-      }
       const session: Session = { account: name, keys: [SecretKey.generate()] };
-      if (hasFullKey(chain, session.account)) await approveSession(chain, session);
-      onSignIn(session);
+      await approveSession(chain, session);
+      await replaceSession(chain, session);
     });
   }
   return (
@@ -93,7 +90,7 @@ export function ApprovalRequest({ chain, session, keyStatus }: ApprovalProps) {
   const isGuest = useGuest(chain).account === session.account;
   const command = [
     `meterchain account add-session-key ${session.account} --contract ${CONTRACT_NAME}`,
-    `--public-key ${session.keys[0].publicKey}`,
+    `--public-key ${formatPublicKey(session.keys[0].publicKey)}`,
     `--url '${BASE_URL.href.replaceAll("'", "%27")}' --key-file ${session.account}.key`,
   ];
   // The key may have been removed because someone else has it, so the page does not offer to approve it again.
@@ -117,7 +114,7 @@ export function ApprovalRequest({ chain, session, keyStatus }: ApprovalProps) {
           <pre>{command.join(" \\\n    ")}</pre>
         </>
       )}
-      {hasFullKey(chain, session.account) && (
+      {(isGuest || chain.is_devnet) && (
         <button
           class="primary"
           disabled={isRunning}

@@ -1,62 +1,56 @@
-import type { ChainInfo } from "@meterchain/client";
+import { type ChainInfo, formatPublicKey, SecretKey } from "@meterchain/client";
 import { useCallback, useState } from "preact/hooks";
 
 import { client } from "../common/client.js";
 import { ErrorAlert } from "../common/components.js";
-import { useQuery } from "../common/query.js";
+import { omitOutdated, useQuery } from "../common/query.js";
 import {
   createGuest,
-  createGuestSession,
   detectSignUpService,
   downloadGuestKey,
-  finishRecovery,
   isAccountKey,
-  isRecovering,
   PendingRecoveryError,
-  readGuest,
   removeGuest,
+  selectGuest,
+  startGuestSession,
+  updateGuest,
   useGuest,
+  verifyKeyFile,
 } from "./guest.js";
 import { describeSignInError } from "./messages.js";
 import type { Session } from "./session.js";
+import { useStoredKeys } from "./storage.js";
 import { useTask } from "./task.js";
 
 const RECOVERY_REFRESH_INTERVAL_MS = 1_000;
-const PENDING_REMOVAL_MESSAGE =
-  "The key is not removed yet. Free some disk space, and keep this page open until this message disappears.";
-
-interface SignUpProps {
-  chain: ChainInfo;
-  onSignIn: (session: Session) => void;
-}
 
 /** Offers a new account if there is a sign-up service, or the account whose key this browser has. */
-export function SignUpPanel({ chain, onSignIn }: SignUpProps) {
+export function SignUpPanel({ chain }: { chain: ChainInfo }) {
   const hasService = useQuery(detectSignUpService).data;
-  const { account, state } = useGuest(chain);
-  const { isRunning, error, runTask } = useTask();
-  const [isRemovalPending, setIsRemovalPending] = useState(false);
+  const [guest, ...otherGuests] = useStoredKeys(chain).guests;
+  const { account, key, isRecovering, isSaved } = guest ?? {};
+  const [signIn, keyChange] = [useTask(), useTask()];
   const loadRecovery = useCallback(async () => {
-    const guest = account && isRecovering(state) && readGuest(chain);
-    if (!guest) return undefined;
-    const [key] = guest.keys;
-    if (!isAccountKey(await client.getAccount(account), key)) return key.publicKey;
-    if (readGuest(chain)?.keys[0].publicKey === key.publicKey) finishRecovery(chain);
+    if (!account || !key || !isRecovering) return undefined;
+    const secretKey = SecretKey.fromHex(key);
+    if (!isAccountKey(await client.getAccount(account), secretKey))
+      return formatPublicKey(secretKey.publicKey);
+    await updateGuest(chain, key, { isRecovering: false });
     return undefined;
-  }, [chain, account, state]);
-  const recoveryKey = useQuery(loadRecovery, RECOVERY_REFRESH_INTERVAL_MS).data;
+  }, [chain, account, key, isRecovering]);
+  const recoveryKey = omitOutdated(useQuery(loadRecovery, RECOVERY_REFRESH_INTERVAL_MS)).data;
   async function startSession() {
-    if (!readGuest(chain)) await createGuest(chain);
-    onSignIn(await createGuestSession(chain));
+    if (!account) await createGuest(chain);
+    await startGuestSession(chain);
   }
-  function removeAccount(name: string) {
-    const question = `Without a saved key, you lose ${name} and its items. Remove its key from this device?`;
-    // Another tab may have stored another account's key.
-    if (confirm(question) && (readGuest(chain)?.account ?? name) === name)
-      void removeGuest(chain, () => setIsRemovalPending(true)).then(() => setIsRemovalPending(false));
+  async function removeKey(name: string, secret: string) {
+    const warning = isSaved
+      ? "Without a saved key"
+      : "This page has not seen a saved copy of the key. Without one";
+    if (confirm(`${warning}, you lose ${name} and its items. Remove its key from this device?`))
+      await removeGuest(chain, secret);
   }
-  const removalAlert = <ErrorAlert error={isRemovalPending ? PENDING_REMOVAL_MESSAGE : undefined} />;
-  if (!account && !hasService) return removalAlert;
+  if (!account && !hasService) return null;
   return (
     <section class="panel offer sign-in rare">
       {account && recoveryKey ? (
@@ -69,33 +63,72 @@ export function SignUpPanel({ chain, onSignIn }: SignUpProps) {
           <pre>{`meterchain account recover ${account} --public-key ${recoveryKey} --sender STAFF`}</pre>
         </>
       ) : (
-        <button class="primary" disabled={isRunning} onClick={() => runTask(startSession)}>
+        <button class="primary" disabled={signIn.isRunning} onClick={() => signIn.runTask(startSession)}>
           {account ? `Continue as ${account}` : "Create an account and play"}
         </button>
       )}
       <p class="note">This browser keeps the account's key. On a shared device, remove it when you leave.</p>
-      {account && (
+      {account && key && (
         <div class="controls">
-          <button onClick={() => downloadGuestKey(chain)}>Save the key</button>
-          <button onClick={() => removeAccount(account)}>Remove the key</button>
+          <SaveKeyControls chain={chain} />
+          <button onClick={() => keyChange.runTask(() => removeKey(account, key))}>Remove the key</button>
         </div>
       )}
-      {removalAlert}
-      {!(error instanceof PendingRecoveryError) && <ErrorAlert error={describeSignInError(error, chain)} />}
+      {otherGuests.map(
+        (other) =>
+          other.account && (
+            <button key={other.key} onClick={() => keyChange.runTask(() => selectGuest(chain, other.key))}>
+              Switch to {other.account}
+            </button>
+          ),
+      )}
+      <ErrorAlert error={keyChange.error} />
+      {!(signIn.error instanceof PendingRecoveryError) && (
+        <ErrorAlert error={describeSignInError(signIn.error, chain)} />
+      )}
     </section>
+  );
+}
+
+/** Downloads the key, and then asks for the file, which is the only evidence that the download has succeeded. */
+function SaveKeyControls({ chain }: { chain: ChainInfo }) {
+  const { key, isSaved } = useGuest(chain);
+  const { error, runTask } = useTask();
+  const [downloadedKey, setDownloadedKey] = useState<string>();
+  async function saveKey() {
+    await downloadGuestKey(chain);
+    setDownloadedKey(key);
+  }
+  function checkFile(input: HTMLInputElement) {
+    const file = input.files?.[0];
+    if (file) runTask(() => verifyKeyFile(chain, file));
+    // The same file can then be chosen again.
+    input.value = "";
+  }
+  return (
+    <>
+      <button onClick={() => runTask(saveKey)}>Save the key</button>
+      {downloadedKey === key && !isSaved && (
+        <label class="controls">
+          To confirm, choose the saved file
+          <input type="file" onChange={(event) => checkFile(event.currentTarget)} />
+        </label>
+      )}
+      <ErrorAlert error={error} />
+    </>
   );
 }
 
 /** Asks a playing guest to save the key, until they have. */
 export function SaveKeyNotice({ chain, session }: { chain: ChainInfo; session: Session }) {
-  const { account, state } = useGuest(chain);
-  if (account !== session.account || state === "saved") return null;
+  const { account, isSaved } = useGuest(chain);
+  if (account !== session.account || isSaved) return null;
   return (
     <section class="panel controls" aria-label="Account key">
       <span>
         Only this browser has the key of {account}. Save it to keep your items and to play on another device.
       </span>
-      <button onClick={() => downloadGuestKey(chain)}>Save the key</button>
+      <SaveKeyControls chain={chain} />
     </section>
   );
 }

@@ -13,6 +13,6 @@ in memory. In Chromium, the second transfer was affected after 10 of 39 such cal
 storage process too, it was 15 of 33 and 0 of 37.
 
 **Cost.** Four attempts a second while the disk is full. Another tab can still see the call until the next attempt, and a
-[browser that is killed before the disk is free](../../open/queued-removal-lost.md) still reports it again.
+[browser that is killed before the disk is free](queued-removal-lost.md) still reports it again.
 
 **Test.** `web/tests/tabs.test.ts`, "a call that returned on a full disk…".

@@ -1,8 +1,6 @@
 # A call is sent without a backup in a browser that denies IndexedDB
 
-Status: open.
-
-**Found by** the developer who fixed [aborted writes](../fixed/clients/aborted-write-counts-as-saved.md). The call is then only in
+**Found by** the developer who fixed [aborted writes](aborted-write-counts-as-saved.md). The call is then only in
 `localStorage`, so a crash of the browser within seconds and a second click can pay twice. It also happened if IndexedDB
 failed to open or failed after the claim. A tester of the clients created a guest on a full disk, whose key a normal exit
 of Chromium then lost.
@@ -22,5 +20,7 @@ write can be awaited, and refusing its calls would break pages that work with re
 **Cost.** A page whose IndexedDB is damaged sends no calls until the site's data is cleared. A loaded key or a recovery
 key still has no backup if only its own write fails; the player has the former, and can make the latter again.
 
-**Test.** `web/tests/tabs.test.ts`, "a call is not sent if…", "a backup's write that fails…" and "known issue: without
-IndexedDB…".
+**Fix.** The browser has [one store](../../../decisions/tools/one-browser-store.md), IndexedDB. Without it, a call fails with
+`storage_failed` unless the application passes `storage`, and the game does not start.
+
+**Test.** `web/tests/tabs.test.ts`, "a call is not sent if…".

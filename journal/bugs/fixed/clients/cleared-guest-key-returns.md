@@ -1,8 +1,6 @@
 # A guest's key returns after `localStorage.clear()`
 
-Status: open.
-
-**Found by** the developer who fixed [removed keys](../fixed/clients/removed-guest-key-returns.md). The next load restores the key
+**Found by** the developer who fixed [removed keys](removed-guest-key-returns.md). The next load restores the key
 from IndexedDB. **Remove the key** and clearing the site's data remove both copies.
 
 **Cause.** A crash before the first write of `localStorage` to the disk leaves the same state, and then the backup is the
@@ -19,4 +17,7 @@ only copy of the key.
 
 So a later load cannot tell `clear()` from a loss, and keeps the key.
 
-**Test.** The known issue in `web/tests/guest.test.ts`.
+**Fix.** The key is in [one store](../../../decisions/tools/one-browser-store.md), IndexedDB, so nothing restores it.
+`localStorage` has no entry of the game.
+
+**Test.** `web/tests/guest.test.ts`, "the key is in one store…".
