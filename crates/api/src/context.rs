@@ -76,6 +76,7 @@ impl Context {
             wake_moderator: WakeModerator::default(),
             head: watch::Sender::new(Arc::new(FinalHead {
                 chain_state,
+                lineage: services.history.get_lineage(),
                 report: SyncPhase::Starting.into(),
                 generation: 0,
                 due_time: (services.read_boot_time)(),
@@ -122,7 +123,9 @@ impl Context {
         }
         // Whoever sees the new head then finds its block.
         self.recent_blocks.insert_block(&block.block);
+        let lineage = self.services.history.get_lineage();
         self.update_head(|head| {
+            head.lineage = lineage;
             let (slot, now) = (chain_state.header.slot, (head.read_boot_time)());
             head.due_time = self.arrivals.lock().estimate_due_time(slot, now);
             head.generation += u64::from(!is_child);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meterchain_chain::ChainState;
 use meterchain_models::Freshness;
-use meterchain_types::Refusal;
+use meterchain_types::{Lineage, Refusal};
 use serde_json::json;
 
 use crate::error::{ApiError, ApiResult};
@@ -15,6 +15,8 @@ use crate::health::{BootTime, NodeHealth, SyncReport};
 #[derive(Clone)]
 pub struct FinalHead {
     pub chain_state: ChainState,
+    /// The recoveries on the node's branch.
+    pub lineage: Lineage,
     pub report: SyncReport,
     /// How often the head has moved to a block that is not its child. After each such snapshot
     /// installation, earlier heights can have other blocks.
@@ -38,9 +40,15 @@ impl FinalHead {
             height: self.chain_state.header.height,
             slot: self.chain_state.header.slot,
             epoch: self.chain_state.epoch.epoch,
+            protocol_version: self.chain_state.epoch.protocol_version,
+            incarnation: self.get_incarnation(),
             stale: health.is_stale,
             age_ms: health.age.as_millis() as u64,
         }
+    }
+
+    pub fn get_incarnation(&self) -> u32 {
+        self.lineage.get_current().number
     }
 
     pub fn is_stale(&self) -> bool {

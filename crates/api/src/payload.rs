@@ -50,7 +50,7 @@ impl Payload {
         lease.add_amount(self.memory_bytes);
         let mut response = Response::new(Body::from(lease.attach_to(self.bytes)));
         let headers = response.headers_mut();
-        headers.reserve(6);
+        headers.reserve(9);
         headers.insert(
             header::CONTENT_TYPE,
             HeaderValue::from_static(self.content_type),

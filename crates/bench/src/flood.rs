@@ -12,6 +12,7 @@ use meterchain_client::{
 use meterchain_crypto::{SecretKey, derive_devnet_key, sign_transaction};
 use meterchain_types::{
     AccountKey, Authorization, Hash, Name, SignedTransaction, SystemAction, Transaction,
+    TransactionOptions,
 };
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -110,7 +111,10 @@ impl FloodGenerator {
             max_cpu_us: DEFAULT_MAX_CPU_US,
             expiry_slot,
             salt: rand::random(),
-            options: Default::default(),
+            options: TransactionOptions {
+                incarnation: client.get_transaction_incarnation(),
+                ..Default::default()
+            },
         };
         let create_transfer = |sender: Name, recipient: Name| -> anyhow::Result<_> {
             let args = config
@@ -181,9 +185,11 @@ impl FloodGenerator {
         } else {
             (index, due_time)
         };
+        let (expiry_slot, options) = run.get_terms(due_time);
         // The players' salts ascend from `first_salt`, so no id is shared with them.
         let body = Transaction {
-            expiry_slot: run.get_expiry_slot(due_time),
+            expiry_slot,
+            options,
             salt: run.first_salt.wrapping_sub(salt_offset + 1),
             ..sender.template.clone()
         };

@@ -1,14 +1,16 @@
 //! Turns a workload into signed transactions.
 
 use std::collections::BTreeMap;
-use std::sync::OnceLock;
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use meterchain_abi::Abi;
 use meterchain_client::{Client, Simulation};
 use meterchain_crypto::{SecretKey, derive_devnet_key, sign_transaction};
-use meterchain_types::{Hash, Name, SLOT_DURATION_US, SignedTransaction, Transaction};
+use meterchain_types::{
+    Hash, Name, SLOT_DURATION_US, SignedTransaction, Transaction, TransactionOptions,
+};
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -16,6 +18,7 @@ use rand_distr::Zipf;
 use serde_json::{Value, json};
 use tracing::warn;
 
+use crate::resumed_branch::BranchTracker;
 use crate::workload::{ActionTemplate, Argument, Workload};
 
 /// Covers `roll` and `transfer` on every devnet.
@@ -29,18 +32,38 @@ pub(crate) struct ScheduledTransaction {
 }
 
 /// The expiry slots and salts of one run.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct RunIdentity {
     pub chain_id: Hash,
     /// The expiry of a transaction that is due at the start.
     pub first_expiry_slot: u64,
+    /// The time of that slot.
+    pub first_expiry_time: Instant,
+    /// The `incarnation` option until `branches` has a recovery.
+    pub incarnation: Option<u32>,
+    pub branches: Arc<BranchTracker>,
     /// Random, so that runs with the same seed do not send duplicates of each other.
     pub first_salt: u64,
 }
 
 impl RunIdentity {
-    pub fn get_expiry_slot(&self, due_time: Duration) -> u64 {
-        self.first_expiry_slot + due_time.as_micros() as u64 / SLOT_DURATION_US
+    /// Returns the expiry and the options of a transaction that is due at `due_time`.
+    pub fn get_terms(&self, due_time: Duration) -> (u64, TransactionOptions) {
+        let (expiry_slot, incarnation) = match self.branches.get_branch() {
+            Some(branch) => (
+                branch.estimate_slot(self.first_expiry_time + due_time),
+                branch.option,
+            ),
+            None => (
+                self.first_expiry_slot + due_time.as_micros() as u64 / SLOT_DURATION_US,
+                self.incarnation,
+            ),
+        };
+        let options = TransactionOptions {
+            incarnation,
+            ..TransactionOptions::default()
+        };
+        (expiry_slot, options)
     }
 }
 
@@ -188,6 +211,7 @@ impl Generator {
             };
             (name.clone(), value)
         });
+        let (expiry_slot, options) = run.get_terms(due_time);
         let body = Transaction {
             sender: *sender,
             contract: template.contract,
@@ -196,9 +220,9 @@ impl Generator {
                 .encode_args(template, &args.collect())
                 .expect("`new` has encoded the largest arguments"),
             max_cpu_us: template.max_cpu_us.unwrap_or(DEFAULT_MAX_CPU_US),
-            expiry_slot: run.get_expiry_slot(due_time),
+            expiry_slot,
             salt: run.first_salt.wrapping_add(index),
-            options: Default::default(),
+            options,
         };
         let key = key.get_or_init(|| {
             Box::new(match self.key_seeds.get(sender) {
@@ -276,6 +300,9 @@ mod tests {
         let run = RunIdentity {
             chain_id: Hash::ZERO,
             first_expiry_slot: 120,
+            first_expiry_time: Instant::now(),
+            incarnation: None,
+            branches: Arc::default(),
             first_salt,
         };
         (0..count)

@@ -9,6 +9,7 @@ mod pacing;
 mod players;
 mod recorder;
 mod report;
+mod resumed_branch;
 mod run;
 mod schedule;
 mod submission;

@@ -159,12 +159,17 @@ impl Connection {
     /// Drops `opening` when the first connection is open.
     async fn run(mut self, opening: impl Send) {
         let (shared, mut opening) = (self.shared.clone(), Some(opening));
-        let mut delay = Duration::ZERO;
+        let (mut delay, mut incarnation) = (Duration::ZERO, 0);
         loop {
             // Without the growing pause, the handshakes keep a node overloaded that has closed its sockets.
             tokio::time::sleep(delay.mul_f64(rand::random_range(0.5..1.5))).await;
             delay = (2 * delay).clamp(RECONNECT_DELAY, MAX_RECONNECT_DELAY);
             let target = shared.targets.wait_for_healthy(&shared.rotation).await;
+            let new_incarnation = shared.targets.branches.get_incarnation();
+            if std::mem::replace(&mut incarnation, new_incarnation) != new_incarnation {
+                self.seen_height = 0;
+                (self.feeds.iter_mut()).for_each(|(_, next_height)| *next_height = None);
+            }
             let query = format!("min_height={}", self.seen_height);
             let Ok(socket) = target.open_socket(&query).await else {
                 continue;
@@ -292,6 +297,7 @@ mod tests {
             "ready": true, "final_height": 1, "final_slot": 1, "final_block_id": Hash::ZERO,
             "state_root": Hash::ZERO, "pending_count": 0, "pending_bill_us": "0", "version": "",
             "stale": false, "age_ms": 0, "chain_id": Hash::ZERO, "first_height": 0, "max_protocol_version": 4,
+            "has_diverged": false,
         });
         let (sender, mut handshakes) = mpsc::unbounded_channel();
         let router = Router::new()

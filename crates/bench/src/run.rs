@@ -122,6 +122,9 @@ pub async fn run_bench(
     let run = RunIdentity {
         chain_id,
         first_expiry_slot,
+        first_expiry_time: start + lifetime,
+        incarnation: client.get_transaction_incarnation(),
+        branches: targets.branches.clone(),
         first_salt: rand::random(),
     };
     let schedule = Schedule {
@@ -151,7 +154,7 @@ pub async fn run_bench(
     });
 
     let offer_load = {
-        let (requests, submitter) = (requests.clone(), submitter.clone());
+        let (requests, submitter, run) = (requests.clone(), submitter.clone(), run.clone());
         BatchQueue::start(schedule, move |index, due_time| {
             generator.create_transaction(&run, share, index, due_time)
         })

@@ -9,6 +9,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
+use crate::resumed_branch::BranchTracker;
+
 /// A node that takes longer to report its status counts as hung.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -66,6 +68,7 @@ impl Target {
 
 pub(crate) struct Targets {
     targets: Vec<Target>,
+    pub branches: Arc<BranchTracker>,
     highest_height: AtomicU64,
     recovery: Notify,
 }
@@ -85,6 +88,7 @@ impl Targets {
         };
         let targets = Arc::new(Self {
             targets: nodes.iter().map(create_target).collect(),
+            branches: Arc::default(),
             highest_height: AtomicU64::new(0),
             recovery: Notify::new(),
         });
@@ -137,6 +141,12 @@ impl Targets {
         let (mut height, mut progressed_at) = (0, Instant::now());
         loop {
             let is_healthy = target.node.get_status().await.is_ok_and(|status| {
+                if self.branches.record_status(&status) {
+                    self.highest_height.store(0, Ordering::Relaxed);
+                }
+                if status.incarnation < self.branches.get_incarnation() {
+                    return false;
+                }
                 let highest_height = self
                     .highest_height
                     .fetch_max(status.final_height, Ordering::Relaxed);

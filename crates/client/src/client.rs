@@ -3,7 +3,7 @@
 use std::cmp::min_by_key;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::consistency::{ChainView, Consistency};
+use crate::consistency::{ChainView, Consistency, select_transaction_incarnation};
 use crate::{ChainInfo, ClientError, ContractInfo, NodeClient, NodeStatus};
 
 /// The lifetime that clients give a transaction: 60 seconds.
@@ -29,7 +29,8 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// A client of one chain. It never uses a node of another chain, and never reads from a lower
-/// height than that of an earlier answer.
+/// height than that of an earlier answer, except after a recovery. It then forgets the heights and the
+/// time of the abandoned branch, and uses no node that has missed the recovery.
 #[derive(Debug)]
 pub struct Client {
     view: Arc<ChainView>,
@@ -39,8 +40,6 @@ pub struct Client {
     /// The same nodes, with [`Consistency::Monotonic`].
     pub(crate) stale_readers: Vec<NodeClient>,
     selected_index: AtomicUsize,
-    /// The height and the id of the final block at [`Self::select_node`].
-    selected_block: Mutex<Option<(u64, Hash)>>,
     has_stale_answer: AtomicBool,
 }
 
@@ -65,7 +64,6 @@ impl Client {
             stale_readers: create_readers(Consistency::Monotonic),
             nodes,
             selected_index: AtomicUsize::new(0),
-            selected_block: Mutex::default(),
             has_stale_answer: AtomicBool::new(false),
         })
     }
@@ -91,7 +89,7 @@ impl Client {
     }
 
     /// Directs later requests to the ready node with the highest final block, or to the highest
-    /// node if none is ready, and returns its status.
+    /// node if none is ready, and returns its status. Only nodes of the latest incarnation count.
     ///
     /// Fails if the client has no chain yet and the nodes run different ones.
     pub async fn select_node(&self) -> Result<NodeStatus, ClientError> {
@@ -126,12 +124,17 @@ impl Client {
         let (index, status) = statuses
             .into_iter()
             .rev()
-            .max_by_key(|(_, status)| (status.ready, !status.has_diverged, status.final_height))
+            .max_by_key(|(_, status)| {
+                (
+                    status.incarnation,
+                    status.ready,
+                    !status.has_diverged,
+                    status.final_height,
+                )
+            })
             .ok_or(reported_error)?;
+        self.view.record_status(self.nodes[index].url(), &status)?;
         self.select_index(index);
-        self.view.record_height(status.final_height);
-        *self.lock_selected_block() = Some((status.final_height, status.final_block_id));
-        (self.view).adjust_clock(status.final_slot, status.ready.then_some(status.age_ms));
         Ok(status)
     }
 
@@ -169,7 +172,13 @@ impl Client {
 
     /// Returns the slot by the local clock, corrected by the chain's time in the latest answer.
     pub fn get_current_slot(&self) -> u64 {
-        self.view.get_current_slot()
+        self.view.get_branch().get_current_slot()
+    }
+
+    /// Returns the `incarnation` option for a new transaction, by the latest answer.
+    pub fn get_transaction_incarnation(&self) -> Option<u32> {
+        let branch = self.view.get_branch();
+        select_transaction_incarnation(branch.protocol_version, branch.incarnation)
     }
 
     /// Returns whether any read was answered by a stale node, because no other could answer.
@@ -196,9 +205,6 @@ impl Client {
         while let Some((index, node, is_stale)) = attempts.pop_front() {
             let attempt = async {
                 self.check_failover(index).await?;
-                if is_stale {
-                    self.check_branch(&self.nodes[index]).await?;
-                }
                 request(node).await
             };
             match attempt.await {
@@ -216,7 +222,7 @@ impl Client {
                 result => {
                     self.select_index(index);
                     if is_stale && !self.has_stale_answer.swap(true, Ordering::Relaxed) {
-                        let (url, height) = (node.url(), self.view.get_min_height());
+                        let (url, height) = (node.url(), self.view.get_branch().min_height);
                         tracing::warn!(
                             "no node has a recent final block; this answer is stale, from {url} at height {height}"
                         );
@@ -228,41 +234,15 @@ impl Client {
         Err(reported_error)
     }
 
-    /// Checks a node's chain and branch before it replaces the selected one.
+    /// Checks a node's chain and incarnation before it replaces the selected one.
     pub(crate) async fn check_failover(&self, index: usize) -> Result<(), ClientError> {
-        if index == self.get_selected_index() {
-            return Ok(());
-        }
-        let node = &self.nodes[index];
-        if !node.identify_chain().await?.ready {
-            self.check_branch(node).await?;
+        if index != self.get_selected_index() {
+            let node = &self.nodes[index];
+            let status = node.identify_chain().await?;
+            self.view
+                .check_incarnation(node.url(), status.incarnation)?;
         }
         Ok(())
-    }
-
-    /// Fails unless `node` has the selected block. A node that a recovery left on an abandoned
-    /// branch is stale, and its height can exceed the chain's.
-    async fn check_branch(&self, node: &NodeClient) -> Result<(), ClientError> {
-        let Some((height, block_id)) = *self.lock_selected_block() else {
-            return Ok(());
-        };
-        let status = node.get_status().await?;
-        if status.ready || status.final_block_id == block_id {
-            return Ok(());
-        }
-        let url = node.url().to_owned();
-        if status.final_height < height {
-            let height = status.final_height;
-            return Err(ClientError::Stale { url, height });
-        }
-        match &node.list_headers(height..=height).await?[..] {
-            [header] if header.id == block_id => Ok(()),
-            _ => Err(ClientError::UnconfirmedBranch { url, height }),
-        }
-    }
-
-    fn lock_selected_block(&self) -> MutexGuard<'_, Option<(u64, Hash)>> {
-        (self.selected_block.lock()).unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Repeats [`Self::request_any`] while the nodes restart or limit the request rate, so that a

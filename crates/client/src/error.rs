@@ -35,10 +35,12 @@ pub enum ClientError {
     },
     #[error("{url} is behind the chain, at height {height}")]
     Stale { url: String, height: u64 },
-    #[error(
-        "{url} is stale and lacks the block that another node has at height {height}, so it may be on an abandoned branch"
-    )]
-    UnconfirmedBranch { url: String, height: u64 },
+    #[error("{url} is in incarnation {actual}, but a recovery has started incarnation {expected}")]
+    EarlierIncarnation {
+        url: String,
+        expected: u32,
+        actual: u32,
+    },
 }
 
 /// Returns what to do about a certificate that is not trusted, or nothing for another failure.
@@ -70,7 +72,7 @@ impl ClientError {
                 | Self::Timeout { .. }
                 | Self::Gateway { .. }
                 | Self::Stale { .. }
-                | Self::UnconfirmedBranch { .. }
+                | Self::EarlierIncarnation { .. }
                 | Self::Api {
                     error: ApiError {
                         retryable: true,
@@ -106,7 +108,10 @@ impl ClientError {
             Self::Transport { source, .. } => source.is_connect(),
             // A node checks the minimum height before it reads the request's body.
             Self::Api { status, error } => *status < 500 || error.details["min_height"].is_u64(),
-            Self::InvalidResponse { .. } | Self::Timeout { .. } | Self::Gateway { .. } => false,
+            Self::InvalidResponse { .. }
+            | Self::Timeout { .. }
+            | Self::Gateway { .. }
+            | Self::EarlierIncarnation { .. } => false,
             _ => true,
         }
     }

@@ -11,6 +11,7 @@ mod socket;
 mod submission;
 
 pub use client::{ATTEMPTS_PER_URL, Client, DEFAULT_LIFETIME_SLOTS};
+pub use consistency::select_transaction_incarnation;
 pub use error::ClientError;
 pub use meterchain_models::{CallInfo, CallReceipt, OwedCall};
 pub use models::{

@@ -322,9 +322,21 @@ impl NodeClient {
             error: ApiError,
         }
         let convert_error = |error| self.create_transport_error(error);
-        let request = self.view.add_headers(request, self.consistency);
-        let response = request.send().await.map_err(convert_error)?;
-        (self.view).check_headers(&self.url, response.headers(), self.consistency)?;
+        let (incarnation, repetition) = (self.view.get_branch().incarnation, request.try_clone());
+        let send_request = async |request| {
+            let request = self.view.add_headers(request, self.consistency);
+            let response = request.send().await.map_err(convert_error)?;
+            (self.view).check_headers(&self.url, response.headers(), self.consistency)?;
+            Ok::<_, ClientError>(response)
+        };
+        let mut response = send_request(request).await?;
+        // The node has refused a minimum height of an abandoned branch, which the view has now dropped.
+        if response.status() == reqwest::StatusCode::CONFLICT
+            && self.view.get_branch().incarnation > incarnation
+            && let Some(request) = repetition
+        {
+            response = send_request(request).await?;
+        }
         let status = response.status();
         if status.is_success() || status == reqwest::StatusCode::SWITCHING_PROTOCOLS {
             return Ok(response);

@@ -1,7 +1,8 @@
 //! Resending signed transactions until the chain has decided them.
 //!
 //! Only `final` and `expired` are decisions. A refusal describes one request, so it ends the
-//! submission only if no earlier request can have been admitted.
+//! submission only if no earlier request can have been admitted, or if a recovery has made the
+//! transaction invalid for good.
 
 use std::time::Duration;
 
@@ -60,6 +61,9 @@ impl<'a, R> Submission<'a, R> {
             (TransactionStatus::Final, None) => self.is_decided = true,
             _ if self.result.status == TransactionStatus::Final => return,
             (TransactionStatus::Expired, _) => self.is_decided = true,
+            (TransactionStatus::Refused, Some(error)) if error.excludes_execution() => {
+                self.is_decided = true;
+            }
             (TransactionStatus::Refused, Some(error))
                 if self.can_be_admitted || error.leaves_outcome_unknown() =>
             {
@@ -86,7 +90,7 @@ impl Client {
     /// final, expired or refused. After a timeout, a connection failure or an overload it sends
     /// the same bytes to the next node, which cannot execute them twice.
     ///
-    /// `refused` and an `Err` mean that no request of this call was admitted. The status is
+    /// `refused` and an `Err` mean that no request of this call can become final. The status is
     /// `pending` or `unknown` if no node knew the outcome shortly after the expiry. A final result
     /// lacks its receipt only if no node can return it.
     pub async fn submit_until_final<R: DeserializeOwned>(

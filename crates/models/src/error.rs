@@ -32,6 +32,11 @@ impl ErrorBody {
         matches!(self.code.as_str(), "expired" | "history_unavailable")
     }
 
+    /// Returns whether no copy of the refused bytes can become final, whichever node holds one.
+    pub fn excludes_execution(&self) -> bool {
+        self.code == "wrong_incarnation" && !self.retryable
+    }
+
     /// Returns whether the node refused a transaction because of its own load or lag, so that
     /// another node can hold the same transaction as pending.
     pub fn is_local_refusal(&self) -> bool {

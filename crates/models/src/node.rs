@@ -20,6 +20,12 @@ pub struct NodeStatus {
     /// The id that signatures cover.
     #[schema(value_type = schema::Hash)]
     pub chain_id: Hash,
+    /// The number of the latest recovery on the node's branch, or 0.
+    #[serde(default)]
+    pub incarnation: u32,
+    /// The version of the rules for the next block. Release 0.4.0 omits it.
+    #[serde(default)]
+    pub protocol_version: u32,
     /// The oldest block that the node stores.
     pub first_height: u64,
     /// The height of the latest final block.
@@ -83,6 +89,12 @@ pub struct Freshness {
     /// The epoch of the next block, for the header `Meterchain-Epoch`.
     #[serde(skip)]
     pub epoch: u64,
+    /// The version of the rules for the next block, for the header `Meterchain-Protocol-Version`.
+    #[serde(skip)]
+    pub protocol_version: u32,
+    /// The number of the latest recovery on the node's branch, or 0.
+    #[serde(default)]
+    pub incarnation: u32,
     /// Whether that block may be far behind the chain's latest, or the chain has halted.
     pub stale: bool,
     /// Its age, by the node's boot clock.
@@ -102,6 +114,9 @@ pub struct ChainInfo {
     /// The id that signatures cover.
     #[schema(value_type = schema::Hash)]
     pub chain_id: Hash,
+    /// The number of the latest recovery on the node's branch, or 0.
+    #[serde(default)]
+    pub incarnation: u32,
     /// The version of the rules in force.
     pub protocol_version: u32,
     /// The epoch of the next block.

@@ -88,6 +88,10 @@ pub struct Receipt {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = schema::Name, required = false)]
     pub sponsor: Option<Name>,
+    /// The incarnation that the transaction names, in format 3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub incarnation: Option<u32>,
     /// The called contract.
     #[schema(value_type = schema::Name)]
     pub contract: Name,

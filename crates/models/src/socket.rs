@@ -54,6 +54,9 @@ pub struct SubscribeRequest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::BlockReference>)]
     pub after: Option<BlockReference>,
+    /// The incarnation in which the client saw `after`, or the blocks before `from_height`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub incarnation: Option<u32>,
     /// The subscription ends after this block.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub to_height: Option<u64>,
@@ -129,6 +132,9 @@ pub struct SocketStatus {
     /// The id that signatures cover.
     #[schema(value_type = schema::Hash)]
     pub chain_id: Hash,
+    /// The number of the latest recovery on the node's branch, or 0.
+    #[serde(default)]
+    pub incarnation: u32,
     /// The version of the rules in force.
     pub protocol_version: u32,
     /// The height of the latest block that the node has applied.

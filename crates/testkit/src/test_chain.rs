@@ -8,8 +8,8 @@ use meterchain_crypto::{ProducerKeys, create_certificate, derive_devnet_key, sig
 use meterchain_platform::{Clocks, WorkerPool};
 use meterchain_state::State;
 use meterchain_types::{
-    Account, Block, BlockContext, FinalBlock, Genesis, Receipt, Rules, SignedTransaction,
-    SystemAction, Transaction,
+    Account, Block, BlockContext, FinalBlock, Genesis, Incarnation, Lineage, Receipt, Recovery,
+    Rules, SignedTransaction, SystemAction, Transaction, TransactionOptions,
 };
 
 use crate::{
@@ -73,6 +73,7 @@ impl TestChain {
         action: &str,
         args: Vec<u8>,
     ) -> Transaction {
+        let incarnation = self.chain.get_next_incarnation(&self.head).ok();
         Transaction {
             sender: parse_name(sender),
             contract: parse_name(contract),
@@ -81,8 +82,22 @@ impl TestChain {
             max_cpu_us: 5_000,
             expiry_slot: self.next_slot + 120,
             salt: self.next_salt.fetch_add(1, Ordering::Relaxed),
-            options: Default::default(),
+            options: TransactionOptions {
+                incarnation: incarnation
+                    .map(|next| next.number)
+                    .filter(|number| *number > 0),
+                ..Default::default()
+            },
         }
+    }
+
+    /// Continues after the head as `chain resume` would, in the incarnation `number`. `lineage` is
+    /// that of the head's branch, and the result is the new one.
+    pub fn resume_chain(&mut self, lineage: &Lineage, number: u32) -> Lineage {
+        let recovery = Recovery::new(Incarnation { number, salt: 0 }, &self.head.header);
+        let lineage = (lineage.append_recovery(recovery)).expect("`number` is the highest");
+        self.chain = self.chain.clone().with_lineage(lineage.clone());
+        lineage
     }
 
     /// Returns a transaction that runs `script` in the probe contract.

@@ -18,7 +18,7 @@ use crate::feeds::subscription_wait::{LeasedJson, SubscriptionWait, TopicRange, 
 use crate::feeds::transaction_filter::TransactionFilter;
 use crate::http::drain::WAIT_GRACE_PERIOD;
 use crate::limits::{Lease, Resource};
-use crate::queries::branch_check::check_cached_block;
+use crate::queries::branch_check::{check_cached_block, check_incarnation};
 use crate::queries::indexed_block::{IndexedBlock, is_large_receipt};
 use crate::queries::postings::FilterKey;
 use crate::queries::receipts::ReceiptDecoder;
@@ -118,6 +118,13 @@ impl Subscription {
                 latest_height + 1
             }
         };
+        if let Some(incarnation) = request.incarnation {
+            let seen_height = match (request.after, request.from_height) {
+                (None, None) => 0,
+                _ => next_height.saturating_sub(1),
+            };
+            check_incarnation(&head, incarnation, seen_height)?;
+        }
         let is_checked = match request.after {
             Some(block) => check_cached_block(context, &head, block)?,
             None => true,
@@ -252,7 +259,10 @@ impl Subscription {
             let loaded_block = loaded_block.take();
             if !self.is_branch_checked() {
                 match self.rewind_position()? {
-                    Some(block) => return Ok(self.start_wait(WaitCause::BranchCheck(block))),
+                    Some(block) => {
+                        let now = (self.caller.context.services.read_boot_time)();
+                        return Ok(self.start_wait(WaitCause::BranchCheck(block, now)));
+                    }
                     None => continue,
                 }
             }

@@ -18,8 +18,9 @@ use crate::error::{ApiError, ApiResult};
 use crate::feeds::block_loader::load_delivered_block;
 use crate::feeds::delivery::Inbox;
 use crate::final_head::FinalHead;
+use crate::health::BootTime;
 use crate::limits::{Lease, Resource};
-use crate::queries::branch_check::{check_cached_block, check_stored_block};
+use crate::queries::branch_check::{check_cached_block, check_stored_block, report_mismatch};
 use crate::queries::indexed_block::IndexedBlock;
 use crate::queries::postings::FilterField;
 use crate::queries::receipts::ReceiptDecoder;
@@ -34,8 +35,8 @@ pub type LeasedJson = (Vec<u8>, Lease);
 pub enum WaitCause {
     BulkTurn,
     Memory,
-    /// The check that a block is on this node's branch.
-    BranchCheck(BlockReference),
+    /// The check that a block is on this node's branch. The client had seen it at the given time.
+    BranchCheck(BlockReference, BootTime),
     TopicCheck(TopicRange),
     StoredBlock {
         height: u64,
@@ -119,8 +120,8 @@ async fn resolve_cause(
     match cause {
         WaitCause::BulkTurn => context.wait_for_bulk_turn().await,
         WaitCause::Memory => context.connections.wait_for_room(Resource::Bytes).await,
-        WaitCause::BranchCheck(block) => {
-            output.checked_generation = Some(check_branch(caller, block).await?);
+        WaitCause::BranchCheck(block, request_time) => {
+            output.checked_generation = Some(check_branch(caller, block, request_time).await?);
         }
         WaitCause::TopicCheck(range) => {
             let check = move |caller: &Caller| check_topics(&caller.context, range);
@@ -159,14 +160,30 @@ async fn resolve_cause(
 }
 
 /// Returns the generation of the head whose branch has `block`.
-async fn check_branch(caller: &Caller, block: BlockReference) -> ApiResult<u64> {
-    let has_passed = |head: &FinalHead| {
+async fn check_branch(
+    caller: &Caller,
+    block: BlockReference,
+    request_time: BootTime,
+) -> ApiResult<u64> {
+    let has_passed = move |head: &FinalHead| {
         let header = &head.chain_state.header;
         header.height >= block.height || header.slot >= block.slot
     };
-    caller.context.wait_until_head(has_passed).await;
+    // An abandoned block can be far ahead in both. Every block that was final at the request precedes
+    // a fresh head that is due more than `max_age` after it.
+    let excludes_block = |head: &FinalHead| {
+        head.get_incarnation() > 0
+            && head.due_time.saturating_sub(request_time) > head.max_age
+            && !head.is_stale()
+    };
+    (caller.context)
+        .wait_until_head(|head| has_passed(head) || excludes_block(head))
+        .await;
     let check = move |Caller { context, .. }: &Caller| {
         let head = context.get_head();
+        if !has_passed(&head) {
+            return Err(report_mismatch(&head, block));
+        }
         if !check_cached_block(context, &head, block)? {
             check_stored_block(context, &head, block)?;
         }

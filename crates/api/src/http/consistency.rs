@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::final_head::FinalHead;
+use crate::queries::branch_check::check_incarnation;
 use crate::trusted_proxies::X_FORWARDED_FOR;
 
 pub const CHAIN_ID: HeaderName = HeaderName::from_static("meterchain-chain-id");
@@ -21,6 +22,8 @@ pub const ALLOW_STALE: HeaderName = HeaderName::from_static("meterchain-allow-st
 pub const HEIGHT: HeaderName = HeaderName::from_static("meterchain-height");
 pub const SLOT: HeaderName = HeaderName::from_static("meterchain-slot");
 pub const EPOCH: HeaderName = HeaderName::from_static("meterchain-epoch");
+pub const INCARNATION: HeaderName = HeaderName::from_static("meterchain-incarnation");
+pub const PROTOCOL_VERSION: HeaderName = HeaderName::from_static("meterchain-protocol-version");
 pub const REFUSAL_HEIGHT: HeaderName = HeaderName::from_static("meterchain-refusal-height");
 pub const STALE: HeaderName = HeaderName::from_static("meterchain-stale");
 pub const AGE_MS: HeaderName = HeaderName::from_static("meterchain-age-ms");
@@ -50,14 +53,18 @@ pub struct Requirements {
     pub allows_stale: bool,
 }
 
-/// Checks the chain id that `headers` require, and returns their other requirements.
+/// Checks the chain id and the incarnation that `headers` require, and returns their other requirements.
 pub fn parse_requirements(context: &Context, headers: &HeaderMap) -> ApiResult<Requirements> {
     check_chain_id(context, parse_header(headers, &CHAIN_ID, "a chain id")?)?;
     // A proxy has other nodes to ask, and learns only from the status code that it should.
     let is_proxied =
         headers.contains_key(X_FORWARDED_FOR) || headers.contains_key(header::FORWARDED);
+    let min_height = parse_header(headers, &MIN_HEIGHT, "a height")?.unwrap_or(0);
+    if let Some(incarnation) = parse_header(headers, &INCARNATION, "an incarnation's number")? {
+        check_incarnation(&context.get_head(), incarnation, min_height)?;
+    }
     Ok(Requirements {
-        min_height: parse_header(headers, &MIN_HEIGHT, "a height")?.unwrap_or(0),
+        min_height,
         allows_stale: parse_header(headers, &ALLOW_STALE, "true or false")?.unwrap_or(!is_proxied),
     })
 }
@@ -92,6 +99,8 @@ pub fn write_headers(context: &Context, freshness: Freshness, headers: &mut Head
     headers.insert(HEIGHT, freshness.height.into());
     headers.insert(SLOT, freshness.slot.into());
     headers.insert(EPOCH, freshness.epoch.into());
+    headers.insert(INCARNATION, freshness.incarnation.into());
+    headers.insert(PROTOCOL_VERSION, freshness.protocol_version.into());
     headers.insert(STALE, HeaderValue::from_static(is_stale));
     headers.insert(AGE_MS, freshness.age_ms.into());
 }

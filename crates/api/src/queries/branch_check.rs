@@ -2,11 +2,35 @@
 
 use axum::http::StatusCode;
 use meterchain_models::BlockReference;
+use meterchain_types::{Lineage, Refusal};
 use serde_json::json;
 
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::final_head::FinalHead;
+
+/// Checks the block that a client has seen at `height` in `incarnation`, by the recoveries alone.
+pub fn check_incarnation(head: &FinalHead, incarnation: u32, height: u64) -> ApiResult<()> {
+    let current = head.get_incarnation();
+    if incarnation > current {
+        let details = json!({ "incarnation": current, "min_height": height });
+        return Err(ApiError::from(Refusal::NotReady {}).with_details(details));
+    }
+    let resume_height = find_resume_height(&head.lineage, incarnation);
+    match incarnation < current && height > resume_height.unwrap_or(0) {
+        true => Err(report_abandoned_block(head, height, resume_height)),
+        false => Ok(()),
+    }
+}
+
+/// Returns the last height at which an earlier `incarnation` has the block of `lineage`. That is
+/// unknown if a later recovery has abandoned the whole incarnation.
+fn find_resume_height(lineage: &Lineage, incarnation: u32) -> Option<u64> {
+    let recoveries = lineage.list_recoveries();
+    let numbers = std::iter::once(0).chain(recoveries.iter().map(|start| start.incarnation.number));
+    (numbers.zip(recoveries))
+        .find_map(|(number, end)| (number == incarnation).then_some(end.height))
+}
 
 /// Checks `block` without a read. Returns false if that needs [`check_stored_block`].
 pub fn check_cached_block(
@@ -47,13 +71,26 @@ pub fn check_stored_block(
 }
 
 /// A stale node answers `not_ready`, because its own branch can be the abandoned one.
-fn report_mismatch(head: &FinalHead, block: BlockReference) -> ApiError {
+pub fn report_mismatch(head: &FinalHead, block: BlockReference) -> ApiError {
     head.check_fresh().err().unwrap_or_else(|| {
-        let message = format!(
-            "block {} at height {} is not on this chain: a recovery has abandoned it, with its transactions; start again from the height at which the chain was resumed",
-            block.id, block.height
-        );
-        ApiError::new(StatusCode::CONFLICT, "branch_abandoned", message)
-            .with_details(json!({ "height": block.height }))
+        // After several recoveries, a block does not show which of them has abandoned it.
+        let resume_height =
+            find_resume_height(&head.lineage, 0).filter(|_| head.get_incarnation() == 1);
+        report_abandoned_block(head, block.height, resume_height)
     })
+}
+
+fn report_abandoned_block(head: &FinalHead, height: u64, resume_height: Option<u64>) -> ApiError {
+    let start = resume_height.map_or_else(
+        || "from the height at which the chain was resumed".to_owned(),
+        |height| format!("after height {height}"),
+    );
+    let message = format!(
+        "a recovery has abandoned the block at height {height} that the request refers to, with its transactions; start again {start}"
+    );
+    ApiError::new(StatusCode::CONFLICT, "branch_abandoned", message).with_details(json!({
+        "height": height,
+        "incarnation": head.get_incarnation(),
+        "resume_height": resume_height,
+    }))
 }

@@ -162,6 +162,7 @@ impl<'a> ReceiptDecoder<'a> {
             max_cpu_us: transaction.max_cpu_us,
             fuel: receipt.fuel,
             sponsor: transaction.options.sponsor,
+            incarnation: transaction.options.incarnation,
             resource_us: receipt.resource_us,
             cold_key_count: receipt.cold_key_count,
             args,

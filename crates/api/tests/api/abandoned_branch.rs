@@ -8,7 +8,7 @@ use serde_json::json;
 use crate::server::{TestServer, create_config, get_error, run_test, run_with_chain};
 use crate::stream::read_blocks;
 
-fn format_reference(block: &FinalBlock) -> String {
+pub fn format_reference(block: &FinalBlock) -> String {
     let header = &block.block.header;
     format!("{}-{}-{}", header.height, header.slot, header.id())
 }

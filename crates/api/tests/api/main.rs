@@ -5,6 +5,7 @@ mod answer_height;
 mod fair_shares;
 mod faulty_disk;
 mod feeds;
+mod incarnations;
 mod known_issues;
 mod limits;
 mod openapi;

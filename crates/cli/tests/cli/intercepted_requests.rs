@@ -68,7 +68,8 @@ pub fn intercept_requests(
                 Reply::Json(value) => axum::Json(value).into_response(),
                 Reply::Status(status) => StatusCode::from_u16(status).unwrap().into_response(),
                 Reply::Unavailable(code) => {
-                    let error = json!({ "code": code, "message": code, "retryable": true });
+                    let error =
+                        json!({ "code": code, "message": code, "retryable": true, "details": {} });
                     let body = axum::Json(json!({ "error": error }));
                     (StatusCode::SERVICE_UNAVAILABLE, body).into_response()
                 }

@@ -13,8 +13,8 @@ use serde_json::{Value, json};
 #[derive(Default)]
 pub struct Script {
     pub chain_byte: u8,
-    /// Each byte of the id of each block.
-    pub branch_byte: u8,
+    pub incarnation: u32,
+    pub protocol_version: u32,
     pub height: u64,
     pub first_height: u64,
     pub clock_offset_slots: i64,
@@ -62,10 +62,14 @@ async fn answer_request(State(script): State<Arc<Mutex<Script>>>, request: Reque
         script.first_heights.push_back(height);
     }
     let (chain_id, height) = (Hash([script.chain_byte; 32]), script.height);
-    let block_id = Hash([script.branch_byte; 32]);
+    let block_id = Hash::ZERO;
     let slot = get_slot(SystemClock.now_us()).saturating_add_signed(script.clock_offset_slots);
-    let min_height = (request.headers().get("meterchain-min-height"))
-        .map_or(0, |value| value.to_str().unwrap().parse().unwrap());
+    let parse_header = |name: &str| -> u64 {
+        (request.headers().get(name)).map_or(0, |value| value.to_str().unwrap().parse().unwrap())
+    };
+    let min_height = parse_header("meterchain-min-height");
+    let is_abandoned =
+        min_height > 0 && parse_header("meterchain-incarnation") < script.incarnation.into();
     let create_header = |height: u64| {
         json!({
             "height": height, "slot": 0, "time_us": 0, "id": block_id,
@@ -74,6 +78,7 @@ async fn answer_request(State(script): State<Arc<Mutex<Script>>>, request: Reque
     };
     let body = match request.uri().path() {
         _ if script.is_down => Value::Null,
+        _ if is_abandoned => json!({ "error": create_error("branch_abandoned", false) }),
         _ if height < min_height => {
             let mut error = create_error("not_ready", true);
             error["details"] = json!({ "height": height, "min_height": min_height });
@@ -94,7 +99,9 @@ async fn answer_request(State(script): State<Arc<Mutex<Script>>>, request: Reque
             "final_height": height,
             "final_slot": slot,
             "final_block_id": block_id,
-            "max_protocol_version": 3,
+            "incarnation": script.incarnation,
+            "protocol_version": script.protocol_version,
+            "max_protocol_version": 5,
             "state_root": Hash::ZERO,
             "pending_count": 0,
             "pending_bill_us": "0",
@@ -125,6 +132,7 @@ async fn answer_request(State(script): State<Arc<Mutex<Script>>>, request: Reque
     };
     let status = match body.get("error") {
         _ if body.is_null() => return StatusCode::BAD_GATEWAY.into_response(),
+        Some(_) if is_abandoned => StatusCode::CONFLICT,
         Some(_) => StatusCode::SERVICE_UNAVAILABLE,
         None => StatusCode::OK,
     };
@@ -132,6 +140,11 @@ async fn answer_request(State(script): State<Arc<Mutex<Script>>>, request: Reque
         ("meterchain-chain-id", chain_id.to_string()),
         ("meterchain-height", height.to_string()),
         ("meterchain-slot", slot.to_string()),
+        ("meterchain-incarnation", script.incarnation.to_string()),
+        (
+            "meterchain-protocol-version",
+            script.protocol_version.to_string(),
+        ),
         ("meterchain-age-ms", 0.to_string()),
         ("meterchain-stale", script.is_stale.to_string()),
     ];

@@ -126,12 +126,12 @@ async fn time_follows_fresh_answers_while_block_time_returns_to_the_clock() {
 }
 
 #[tokio::test]
-async fn stale_node_of_another_branch_answers_no_read() {
-    let ([live, stale], client) = start_nodes().await;
-    *stale.edit_script() = Script {
+async fn node_that_has_missed_a_recovery_answers_no_read() {
+    let ([live, other], client) = start_nodes().await;
+    live.edit_script().incarnation = 1;
+    *other.edit_script() = Script {
         height: 3_000,
         is_stale: true,
-        branch_byte: 1,
         ..Script::default()
     };
     assert_eq!(read_height(&client).await.unwrap(), 76);
@@ -141,8 +141,44 @@ async fn stale_node_of_another_branch_answers_no_read() {
     assert_eq!(read_height(&client).await.unwrap(), 76);
 
     live.edit_script().is_down = true;
-    stale.edit_script().branch_byte = 0;
+    other.edit_script().incarnation = 1;
     assert_eq!(read_height(&client).await.unwrap(), 3_000);
+}
+
+#[tokio::test]
+async fn recovery_drops_the_height_the_time_and_the_protocol_version_of_the_abandoned_branch() {
+    const DAY_SLOTS: i64 = 172_800;
+    let node = MockNode::start(Script::default()).await;
+    let client = Client::new([&node.url]).unwrap();
+    for (incarnation, height, offset_days, protocol_version, expected_option) in [
+        (0, 3_000, 1, 5, Some(0)),
+        (1, 70, 0, 4, None),
+        (1, 71, 0, 5, Some(1)),
+        (3, 60, 0, 5, Some(3)),
+    ] {
+        *node.edit_script() = Script {
+            incarnation,
+            height,
+            protocol_version,
+            clock_offset_slots: offset_days * DAY_SLOTS,
+            ..Script::default()
+        };
+        assert_eq!(read_height(&client).await.unwrap(), height);
+        let offset =
+            (client.get_current_slot()).checked_signed_diff(get_slot(SystemClock.now_us()));
+        assert_eq!((offset.unwrap() + DAY_SLOTS / 2) / DAY_SLOTS, offset_days);
+        assert_eq!(client.get_transaction_incarnation(), expected_option);
+    }
+    // A proxy selects a node that has missed the recovery.
+    *node.edit_script() = Script {
+        height: 3_001,
+        ..Script::default()
+    };
+    let error = read_height(&client).await.unwrap_err();
+    assert!(
+        matches!(error, ClientError::EarlierIncarnation { .. }),
+        "{error}"
+    );
 }
 
 #[tokio::test]

@@ -118,3 +118,19 @@ async fn missing_receipt_is_requested_again_and_its_transaction_stays_final() {
         assert_eq!(result.receipt.is_some(), has_receipt);
     }
 }
+
+#[tokio::test]
+async fn refusal_after_a_recovery_decides_an_admitted_transaction() {
+    let (pending, executed) = (json!({ "status": "pending" }), json!({ "status": "final" }));
+    for (is_node_behind, expected) in [
+        (false, TransactionStatus::Refused),
+        (true, TransactionStatus::Final),
+    ] {
+        let error = create_error("wrong_incarnation", is_node_behind);
+        let refused = json!({ "status": "refused", "error": error });
+        assert_eq!(
+            submit_with_results(&[&pending, &refused, &executed]).await,
+            expected
+        );
+    }
+}

@@ -37,7 +37,9 @@ const MAX_START_LEAD_SLOTS: u64 = 120;
 #[into_params(parameter_in = Query)]
 pub struct HistoryOptions {
     /// The `next_cursor` of the previous page.
-    #[param(pattern = "^[0-9]{1,19}-[0-9]{1,9}(-[0-9]{1,19}-[0-9]{1,19}-[0-9a-fA-F]{64})?$")]
+    #[param(
+        pattern = "^[0-9]{1,19}-[0-9]{1,9}(-[0-9]{1,19}-[0-9]{1,19}-[0-9a-fA-F]{64}(-[0-9]{1,9})?)?$"
+    )]
     cursor: Option<String>,
     /// The most transactions that the page covers.
     #[param(value_type = Option<u32>, minimum = 1, maximum = 1000)]
@@ -245,8 +247,14 @@ async fn answer_with_page<T: Serialize>(
                 let bounds = PageBounds {
                     height: origin.map_or(scope.get_height(), |block| block.height),
                     first_height: first_height.max(page.lost_end_height.unwrap_or(0)),
-                    next_cursor: (page.next_cursor)
-                        .map(|position| PageCursor { position, origin }.to_string()),
+                    next_cursor: (page.next_cursor).map(|position| {
+                        PageCursor {
+                            position,
+                            origin,
+                            incarnation: scope.head.get_incarnation(),
+                        }
+                        .to_string()
+                    }),
                 };
                 match describe(scope, &filter, page, bounds) {
                     Ok(page) => {

@@ -8,13 +8,15 @@ use meterchain_storage::HistoryCursor;
 
 use crate::error::{ApiError, ApiResult};
 use crate::http::request_scope::RequestScope;
-use crate::queries::branch_check::{check_cached_block, check_stored_block};
+use crate::queries::branch_check::{check_cached_block, check_incarnation, check_stored_block};
 
 #[derive(Clone, Copy)]
 pub struct PageCursor {
     pub position: HistoryCursor,
     /// The final block at the first page. It is `None` if the client has chosen the position itself.
     pub origin: Option<BlockReference>,
+    /// The incarnation in which `origin` was read. Its text omits 0, as that of release 0.4.0 does.
+    pub incarnation: u32,
 }
 
 impl PageCursor {
@@ -24,6 +26,7 @@ impl PageCursor {
         let Some(origin) = self.origin else {
             return scope.wait_for_state(self.position.get_next_height()).await;
         };
+        check_incarnation(&scope.head, self.incarnation, origin.height)?;
         let is_checked = check_cached_block(&scope.context, &scope.head, origin)?;
         let scope = scope.wait_for_state(Some(origin.height)).await?;
         if !is_checked {
@@ -39,8 +42,11 @@ impl PageCursor {
 impl fmt::Display for PageCursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}", self.position)?;
-        self.origin
-            .map_or(Ok(()), |origin| write!(formatter, "-{origin}"))
+        match (self.origin, self.incarnation) {
+            (None, _) => Ok(()),
+            (Some(origin), 0) => write!(formatter, "-{origin}"),
+            (Some(origin), incarnation) => write!(formatter, "-{origin}-{incarnation}"),
+        }
     }
 }
 
@@ -48,13 +54,23 @@ impl FromStr for PageCursor {
     type Err = ApiError;
 
     fn from_str(text: &str) -> ApiResult<Self> {
-        let (position, origin) = match text.match_indices('-').nth(1) {
-            Some((index, _)) => (&text[..index], Some(&text[index + 1..])),
-            None => (text, None),
+        let (position, rest) = split_parts(text, 2);
+        let (origin, incarnation) = rest.map(|rest| split_parts(rest, 3)).unzip();
+        let parse_parts = || {
+            Some(Self {
+                position: position.parse().ok()?,
+                origin: origin.map(str::parse).transpose().ok()?,
+                incarnation: incarnation.flatten().map_or(Ok(0), str::parse).ok()?,
+            })
         };
-        match (position.parse(), origin.map(str::parse).transpose()) {
-            (Ok(position), Ok(origin)) => Ok(Self { position, origin }),
-            _ => Err(ApiError::invalid_cursor()),
-        }
+        parse_parts().ok_or_else(ApiError::invalid_cursor)
+    }
+}
+
+/// Splits `text` after `part_count` parts that hyphens separate.
+fn split_parts(text: &str, part_count: usize) -> (&str, Option<&str>) {
+    match text.match_indices('-').nth(part_count - 1) {
+        Some((index, _)) => (&text[..index], Some(&text[index + 1..])),
+        None => (text, None),
     }
 }

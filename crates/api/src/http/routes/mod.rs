@@ -37,7 +37,8 @@ pub use self::blocks::load_block;
 pub use self::transactions::{TRANSACTIONS_PATH, answer_submission};
 use crate::error::ApiError;
 use crate::http::consistency::{
-    AGE_MS, ALLOW_STALE, CHAIN_ID, EPOCH, HEIGHT, MIN_HEIGHT, REFUSAL_HEIGHT, SLOT, STALE,
+    AGE_MS, ALLOW_STALE, CHAIN_ID, EPOCH, HEIGHT, INCARNATION, MIN_HEIGHT, PROTOCOL_VERSION,
+    REFUSAL_HEIGHT, SLOT, STALE,
 };
 use crate::payload::JSON;
 
@@ -134,6 +135,7 @@ pub fn create_cors_layer(origins: &[String]) -> io::Result<Option<CorsLayer>> {
                 stream::LAST_EVENT_ID,
                 CHAIN_ID,
                 MIN_HEIGHT,
+                INCARNATION,
                 ALLOW_STALE,
             ])
             .expose_headers([
@@ -141,6 +143,8 @@ pub fn create_cors_layer(origins: &[String]) -> io::Result<Option<CorsLayer>> {
                 HEIGHT,
                 SLOT,
                 EPOCH,
+                INCARNATION,
+                PROTOCOL_VERSION,
                 REFUSAL_HEIGHT,
                 STALE,
                 AGE_MS,

@@ -23,6 +23,8 @@ pub async fn get_status(
         stale: freshness.stale,
         age_ms: freshness.age_ms,
         chain_id: services.chain.id(),
+        incarnation: freshness.incarnation,
+        protocol_version: freshness.protocol_version,
         first_height: context.get_first_height()?,
         final_height: header.height,
         final_slot: header.slot,
@@ -49,6 +51,7 @@ fn describe_chain(RequestScope { context, head, .. }: &RequestScope) -> ApiResul
     let epoch = &head.chain_state.epoch;
     Ok(ChainInfo {
         chain_id: context.services.chain.id(),
+        incarnation: head.get_incarnation(),
         protocol_version: epoch.protocol_version,
         epoch: epoch.epoch,
         producers: epoch.producers.clone(),

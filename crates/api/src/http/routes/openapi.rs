@@ -108,6 +108,16 @@ fn add_common_parts(document: &mut utoipa::openapi::OpenApi) {
             "The epoch of the next block.",
         ),
         (
+            "Meterchain-Protocol-Version",
+            u32::schema(),
+            "The version of the rules for the next block.",
+        ),
+        (
+            "Meterchain-Incarnation",
+            u32::schema(),
+            "The number of the latest recovery on the node's branch, or 0.",
+        ),
+        (
             "Meterchain-Stale",
             bool::schema(),
             "Whether that height may be far behind the chain's.",

@@ -394,7 +394,8 @@ fn resolve_unsigned_request(
         options: TransactionOptions {
             sponsor,
             abi_fingerprint,
-            incarnation: None,
+            incarnation: (head.epoch.get_rules()?.has_incarnations)
+                .then_some(head.header.incarnation.number),
         },
     };
     // A view without a sender is a read, which no ban forbids.

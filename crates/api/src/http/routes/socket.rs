@@ -17,6 +17,7 @@ use crate::http::consistency::{check_chain_id, wait_for_head};
 use crate::http::extract::Query;
 use crate::http::request_scope::RequestScope;
 use crate::http::socket::serve_socket;
+use crate::queries::branch_check::check_incarnation;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -27,6 +28,8 @@ pub struct SocketOptions {
     chain_id: Option<Hash>,
     /// The highest final height that the client has seen. The node waits up to 1 s for it.
     min_height: Option<u64>,
+    /// The incarnation in which it saw that height.
+    incarnation: Option<u32>,
     receipts: Option<ReceiptDetail>,
     /// Accept and keep the connection while the node is stale.
     allow_stale: Option<bool>,
@@ -59,6 +62,9 @@ pub async fn open_socket(
     context.get_head().check_caught_up()?;
     caller.check_availability()?;
     let min_height = options.min_height.unwrap_or(0);
+    if let Some(incarnation) = options.incarnation {
+        check_incarnation(&context.get_head(), incarnation, min_height)?;
+    }
     wait_for_head(context, min_height).await?;
 
     let connection = caller.connection.clone();

@@ -39,6 +39,8 @@ pub struct StreamOptions {
     /// Starts after this block, in place of `from_height`. If a recovery has abandoned it, the stream fails with `branch_abandoned`.
     #[param(value_type = Option<schema::BlockReference>)]
     after: Option<BlockReference>,
+    /// The incarnation in which the client saw `after`, or the blocks before `from_height`.
+    incarnation: Option<u32>,
     /// The stream ends after this block.
     to_height: Option<u64>,
     #[param(value_type = Option<schema::Name>)]
@@ -88,7 +90,7 @@ struct EventStream {
     operation_id = "streamBlocks",
     params(
         StreamOptions,
-        ("Last-Event-ID" = Option<String>, Header, nullable = false, pattern = "^[0-9]{1,19}(-[0-9]{1,19}-[0-9a-fA-F]{64})?$", description = "Resume after the event with this id, or after this height. Overrides `from_height` and `after`.")
+        ("Last-Event-ID" = Option<String>, Header, nullable = false, pattern = "^[0-9]{1,19}(-[0-9]{1,19}-[0-9a-fA-F]{64})?$", description = "Resume after the event with this id, or after this height. Overrides `from_height`, `after` and `incarnation`.")
     ),
     responses((status = OK, content(("text/event-stream"))))
 )]
@@ -97,16 +99,18 @@ pub async fn stream_blocks(
     Query(options): Query<StreamOptions>,
     headers: HeaderMap,
 ) -> ApiResult<impl IntoResponse> {
-    let (from_height, after) = match parse_header(&headers, &LAST_EVENT_ID, "an event id")? {
-        Some(EventId::Block(block)) => (None, Some(block)),
-        Some(EventId::Height(height)) => (Some(height.saturating_add(1)), None),
-        None => (options.from_height, options.after),
-    };
+    let (from_height, after, incarnation) =
+        match parse_header(&headers, &LAST_EVENT_ID, "an event id")? {
+            Some(EventId::Block(block)) => (None, Some(block), None),
+            Some(EventId::Height(height)) => (Some(height.saturating_add(1)), None, None),
+            None => (options.from_height, options.after, options.incarnation),
+        };
     check_height_range(options.from_height, options.to_height)?;
     let request = SubscribeRequest {
         subscription: 0,
         from_height,
         after,
+        incarnation,
         to_height: options.to_height,
         sender: options.sender,
         contract: options.contract,

@@ -421,6 +421,7 @@ impl Session {
         let status = SocketStatus {
             chain_id: context.services.chain.id(),
             protocol_version: head.chain_state.epoch.protocol_version,
+            incarnation: freshness.incarnation,
             height: freshness.height,
             slot: head.chain_state.header.slot,
             age_ms: freshness.age_ms,
