@@ -98,7 +98,7 @@ impl ChainState {
             let action = transaction.action;
             return Ok(Err(Refusal::AbiMismatch { contract, action }));
         }
-        let Some(windows) = PayerWindows::read(&self.state, transaction, &sender)? else {
+        let Some(windows) = PayerWindows::read(rules, &self.state, transaction, &sender)? else {
             let sponsor = transaction.get_payer();
             return Ok(Err(Refusal::NotSponsored { sponsor, contract }));
         };

@@ -60,6 +60,7 @@ impl<B: Batch> Executor<B> {
             .and_then(|speculation| speculation.take_result(index, is_cancelled));
         if let Some(Ok(run)) = result.as_ref().map(|result| &result.attempt.result)
             && !run.is_sponsor_check_current(
+                block.rules,
                 &block.get_state(),
                 batch.get_transaction(index),
                 block.context.slot,

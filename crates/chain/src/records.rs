@@ -7,8 +7,8 @@ use meterchain_types::state_key::{
     ACCOUNT_PREFIX, CONTRACT_PREFIX, OWED_CALL_PREFIX, STORAGE_USAGE_PREFIX, with_name_key,
 };
 use meterchain_types::{
-    Account, AccountRevision, CallId, ContractRecord, ContractVersion, EpochConfig, Hash,
-    LocalFault, Name, OwedCall, UsageWindow, decode, encode, state_key,
+    Account, AccountRevision, CallId, ChangeSlots, ContractRecord, ContractVersion, EpochConfig,
+    Hash, LocalFault, Name, OwedCall, UsageWindow, decode, encode, state_key,
 };
 
 /// What a row counts against the storage quota in addition to its key and value.
@@ -27,6 +27,11 @@ pub fn read_account_revision(
     name: &Name,
 ) -> Result<AccountRevision, LocalFault> {
     Ok(read_record(state, &state_key::account_revision(name))?.unwrap_or_default())
+}
+
+/// Returns when each setting and key of the account `name` last changed.
+pub fn read_change_slots(state: &impl StateReader, name: &Name) -> Result<ChangeSlots, LocalFault> {
+    Ok(read_record(state, &state_key::change_slots(name))?.unwrap_or_default())
 }
 
 /// Returns the deployments of the contract `name`.

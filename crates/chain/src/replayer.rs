@@ -67,7 +67,7 @@ impl Batch for ReplayedBatch {
             transaction,
             receipt,
         } = &self.entries[index];
-        let available_us = read_available_us(state, transaction, &sender, environment.slot)?;
+        let available_us = read_available_us(environment, state, transaction, &sender)?;
         check_recorded_allowance(entry, available_us)
             .map_err(|error| to_block_error(entry, error))?;
         let source = Replayer::new(self.time_range, transaction.max_cpu_us, receipt);
@@ -380,7 +380,8 @@ fn check_result(recorded: &Receipt, replayed: &Receipt) -> Result<(), InvalidRec
             resource_us,
             cold_key_count,
             failed_calls,
-            calls
+            calls,
+            has_overdraft
         ]
     ) {
         Some((field, recorded, replayed)) => Err(InvalidReceipt::ResultMismatch {

@@ -174,7 +174,7 @@ impl Chain {
         if let Err(refusal) = validity {
             return Ok(Err(refusal));
         }
-        let Some(windows) = PayerWindows::read(&head.state, transaction, &sender)? else {
+        let Some(windows) = PayerWindows::read(rules, &head.state, transaction, &sender)? else {
             return Ok(Err(Refusal::NotSponsored {
                 sponsor: transaction.get_payer(),
                 contract: transaction.contract,

@@ -4,6 +4,7 @@ use anyhow::ensure;
 use meterchain_types::{Name, Role, Rules, Sponsorship, SystemAction};
 
 use crate::output::Output;
+use crate::preflight::replaced_state::attach_account_base;
 use crate::submit::{Call, Checks, SubmitOptions};
 
 #[derive(clap::Subcommand)]
@@ -21,7 +22,7 @@ pub enum AccountRightsCommand {
     Ban(DelegatedTarget),
     /// Lifts a ban; the operator or an account with the right signs
     Unban(DelegatedTarget),
-    /// Pays for other accounts' calls of one contract; the account signs
+    /// Pays for other accounts' calls of one contract, and for their sessions with it; the account signs
     Sponsor {
         /// How much CPU each player may use per 24 hours
         #[arg(long, value_name = "N")]
@@ -94,7 +95,20 @@ impl Target {
             "protocol version {version} has no action {} with these arguments; upgrade the chain with `meterchain epoch schedule --protocol-version`",
             action.name()
         );
-        let call = Call::system(sender, &action);
+        // The base comes first, so that the chain notices an offer that follows the check.
+        let call = attach_account_base(&network, Call::system(sender, &action)).await?;
+        if let SystemAction::SetSponsorship {
+            sponsorship: Some(offer),
+        } = action
+            && let Some(current) = network.get_account(sender).await?.sponsorship
+        {
+            ensure!(
+                current.contract == offer.contract,
+                "{sender} sponsors {}, and an account has one offer; sponsor {} with another account, or run `meterchain account end-sponsorship {sender}` first",
+                current.contract,
+                offer.contract
+            );
+        }
         (self.submit)
             .execute_call(&network, call, Checks::default(), output)
             .await

@@ -216,27 +216,6 @@ impl BorshDeserialize for Account {
     }
 }
 
-/// The value under [`state_key::account_revision`](crate::state_key::account_revision). A
-/// revocation can restore an earlier [`Account`], but never an earlier revision.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
-pub struct AccountRevision {
-    /// The number of actions that could take a full key or a right from the account.
-    pub revocation_count: u64,
-    /// The number of times that another account has replaced its keys.
-    pub recovery_count: u64,
-    /// The number of keys that were ever added to `revoked_keys`.
-    pub revoked_key_count: u64,
-    /// The number of its deployments.
-    pub deployment_count: u64,
-    /// The number of actions that paused or resumed its contract.
-    pub pause_count: u64,
-    /// The parts of `revocation_count` that concern its allowance, quota, right to deploy, role, ban
-    /// and sponsorship.
-    pub restriction_counts: [u64; 6],
-    /// The latest 32 keys that were removed, newest first. A key can occur repeatedly.
-    pub revoked_keys: Vec<PublicKey>,
-}
-
 /// One deployment of a contract.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ContractVersion {

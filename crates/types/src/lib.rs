@@ -10,10 +10,12 @@
 )]
 
 mod account;
+mod account_revision;
 mod block;
 mod byte_array;
 mod call;
 mod certificate;
+mod change_slots;
 mod commitment;
 mod cost;
 pub mod decimal;
@@ -36,12 +38,14 @@ pub mod timing;
 mod transaction;
 
 pub use account::{
-    Account, AccountKey, AccountRevision, ContractRecord, ContractVersion, KeyScope, Role,
-    RoleGrant, Sponsorship, UsageWindow,
+    Account, AccountKey, ContractRecord, ContractVersion, KeyScope, Role, RoleGrant, Sponsorship,
+    UsageWindow,
 };
+pub use account_revision::AccountRevision;
 pub use block::{Block, BlockContext, BlockEntry, BlockHeader, SignedHeader};
 pub use call::{CallId, CallReceipt, DeferredCall, OwedCall};
 pub use certificate::{Certificate, FinalBlock};
+pub use change_slots::ChangeSlots;
 pub use commitment::{BodyCommitments, BodyHasher};
 pub use cost::ResourceCost;
 pub use encoding::{DecodeError, Version, decode, encode, encode_into, get_encoded_length};
@@ -63,7 +67,7 @@ pub use slot::{
     get_block_time_us, get_slot,
 };
 pub use system_action::SystemAction;
-pub use system_request::SystemRequest;
+pub use system_request::{AccountBase, SystemRequest};
 pub use transaction::{
     AbiFingerprint, Authorization, MAX_AUTHORIZATIONS, MAX_TRANSACTION_BYTES, SignedTransaction,
     Transaction, TransactionId, TransactionOptions,

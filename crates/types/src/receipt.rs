@@ -148,6 +148,8 @@ pub enum ErrorCode {
     CallNotOwed,
     /// The account has changed since the action was prepared. It needs protocol version 4.
     StaleAccountChange,
+    /// The account would have more than 32 keys. It needs protocol version 5.
+    TooManyKeys,
 }
 
 impl ErrorCode {
@@ -193,12 +195,15 @@ pub struct Receipt {
     pub failed_calls: Vec<FailedCall>,
     /// The calls after a draw, from protocol version 3 on. Their events are the last of `events`.
     pub calls: Vec<CallReceipt>,
+    /// Whether the sponsor was charged `resource_us`, which exceeds the bill. It needs protocol version 5.
+    pub has_overdraft: bool,
 }
 
 /// Format 1 starts with the tag of `error_code`, so that byte holds the format too.
 const HAS_ERROR: u8 = 1;
 const HAS_EXTENSION: u8 = 2;
 const HAS_CALLS: u8 = 4;
+const HAS_OVERDRAFT: u8 = 8;
 
 impl BorshSerialize for Receipt {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -210,7 +215,8 @@ impl BorshSerialize for Receipt {
         let error_flag = self.error_code.map_or(0, |_| HAS_ERROR);
         let extension_flag = if has_extension { HAS_EXTENSION } else { 0 };
         let calls_flag = if self.calls.is_empty() { 0 } else { HAS_CALLS };
-        (error_flag | extension_flag | calls_flag).serialize(writer)?;
+        let overdraft_flag = if self.has_overdraft { HAS_OVERDRAFT } else { 0 };
+        (error_flag | extension_flag | calls_flag | overdraft_flag).serialize(writer)?;
         if let Some(error_code) = self.error_code {
             error_code.serialize(writer)?;
         }
@@ -229,7 +235,7 @@ impl BorshSerialize for Receipt {
 impl BorshDeserialize for Receipt {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let flags = u8::deserialize_reader(reader)?;
-        if flags > HAS_ERROR | HAS_EXTENSION | HAS_CALLS {
+        if flags > HAS_ERROR | HAS_EXTENSION | HAS_CALLS | HAS_OVERDRAFT {
             return Err(create_decode_error(format!(
                 "unsupported receipt flags {flags}"
             )));
@@ -259,6 +265,7 @@ impl BorshDeserialize for Receipt {
             cold_key_count,
             failed_calls,
             calls,
+            has_overdraft: flags & HAS_OVERDRAFT != 0,
         })
     }
 }
@@ -302,10 +309,10 @@ impl Receipt {
 
     /// Returns what entered the payer's usage window.
     pub fn charged_us(&self) -> u64 {
-        if self.outcome() == Outcome::Rejected {
-            0
-        } else {
-            self.cpu_us
+        match self.outcome() {
+            Outcome::Rejected => 0,
+            _ if self.has_overdraft => self.resource_us.into(),
+            _ => self.cpu_us,
         }
     }
 }

@@ -31,6 +31,8 @@ pub const OWED_BYTES_PREFIX: u8 = 11;
 pub const ACCOUNT_REVISION_PREFIX: u8 = 12;
 /// The first byte of [`total_owed_bytes`] keys.
 pub const TOTAL_OWED_BYTES_PREFIX: u8 = 13;
+/// The first byte of [`change_slots`] keys.
+pub const CHANGE_SLOTS_PREFIX: u8 = 14;
 
 /// Calls `visit` with the key that consists of `prefix` and `name`, without allocating.
 pub fn with_name_key<T>(prefix: u8, name: &Name, visit: impl FnOnce(&[u8]) -> T) -> T {
@@ -105,6 +107,11 @@ pub fn owed_bytes(debtor: &Name, sender: &Name) -> Bytes {
 /// The key of an [`AccountRevision`](crate::AccountRevision).
 pub fn account_revision(name: &Name) -> Bytes {
     with_name_key(ACCOUNT_REVISION_PREFIX, name, Bytes::copy_from_slice)
+}
+
+/// The key of an account's [`ChangeSlots`](crate::ChangeSlots).
+pub fn change_slots(name: &Name) -> Bytes {
+    with_name_key(CHANGE_SLOTS_PREFIX, name, Bytes::copy_from_slice)
 }
 
 /// The key of the sum of the [`owed_bytes`] of `debtor`, a positive Borsh `u64`.

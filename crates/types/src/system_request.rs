@@ -5,25 +5,39 @@ use serde::de::Error;
 use serde_json::{Value, json};
 
 use crate::{
-    Account, AccountKey, AccountRevision, ErrorCode, Hash, KeyScope, Name, PublicKey, Rules,
-    SystemAction, decode, encode,
+    Account, AccountKey, ErrorCode, Hash, Name, PublicKey, Rules, SystemAction, decode, encode_into,
 };
+
+const DIGEST_FIELD: &str = "account_base";
+const SLOT_FIELD: &str = "observed_slot";
+
+/// What the signer of a change saw. The length of its encoding tells the variants apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AccountBase {
+    /// The result of [`SystemAction::compute_account_base`]. It needs protocol version 4.
+    Digest(Hash),
+    /// The slot of a final block; see [`ChangeSlots`](crate::ChangeSlots). It needs protocol version 5.
+    ObservedSlot(u64),
+}
 
 /// The `action` and `args` fields of a transaction for the `system` contract.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SystemRequest {
     /// The action.
     pub action: SystemAction,
-    /// The result of [`SystemAction::compute_account_base`] without which the action fails. It
-    /// follows the action's fields, and needs protocol version 4.
-    pub base: Option<Hash>,
+    /// Makes the action fail if its account has changed since. It follows the action's fields.
+    pub base: Option<AccountBase>,
 }
 
 impl SystemRequest {
     /// Returns the transaction's `args` field.
     pub fn encode_args(&self) -> Vec<u8> {
         let mut args = self.action.encode_args();
-        args.extend(self.base.iter().flat_map(|base| base.0));
+        match &self.base {
+            Some(AccountBase::Digest(digest)) => encode_into(digest, &mut args),
+            Some(AccountBase::ObservedSlot(slot)) => encode_into(slot, &mut args),
+            None => {}
+        }
         args
     }
 
@@ -35,8 +49,11 @@ impl SystemRequest {
     /// Like [`Self::decode`], but fails for what `rules` lack.
     pub fn decode_under(rules: &Rules, action: &Name, args: &[u8]) -> Result<Self, ErrorCode> {
         let (action, remaining) = SystemAction::decode_prefix(rules, action, args)?;
-        let base = (decode(&remaining).ok())
-            .filter(|_| rules.has_account_bases && action.accepts_account_base());
+        let digest = decode(&remaining).ok().filter(|_| rules.has_account_bases);
+        let slot = decode(&remaining).ok().filter(|_| rules.has_change_slots);
+        let base = (digest.map(AccountBase::Digest))
+            .or(slot.map(AccountBase::ObservedSlot))
+            .filter(|_| action.accepts_account_base());
         if base.is_none() && !remaining.is_empty() {
             return Err(ErrorCode::InvalidArguments);
         }
@@ -46,13 +63,28 @@ impl SystemRequest {
     /// Reads the arguments of `action` from JSON.
     pub fn from_json(action: &str, args: &Value) -> Result<Self, serde_json::Error> {
         let mut args = args.clone();
-        let base = (args.as_object_mut()).and_then(|fields| fields.remove(BASE_FIELD));
+        let [digest, slot] = [DIGEST_FIELD, SLOT_FIELD]
+            .map(|field| args.as_object_mut().and_then(|fields| fields.remove(field)));
+        let base = match (digest, slot) {
+            (None, None) => None,
+            (Some(digest), None) => Some(AccountBase::Digest(Hash::deserialize(digest)?)),
+            (None, Some(slot)) => Some(AccountBase::ObservedSlot(crate::decimal::deserialize(
+                slot,
+            )?)),
+            (Some(_), Some(_)) => {
+                return Err(Error::custom(format!(
+                    "expected either {DIGEST_FIELD} or {SLOT_FIELD}"
+                )));
+            }
+        };
         let request = Self {
             action: SystemAction::from_json(action, &args)?,
-            base: base.map(Hash::deserialize).transpose()?,
+            base,
         };
         if request.base.is_some() && !request.action.accepts_account_base() {
-            return Err(Error::custom(format!("{action} takes no {BASE_FIELD}")));
+            return Err(Error::custom(format!(
+                "{action} takes no {DIGEST_FIELD} or {SLOT_FIELD}"
+            )));
         }
         Ok(request)
     }
@@ -60,16 +92,14 @@ impl SystemRequest {
     /// Returns the arguments as JSON.
     pub fn to_json(&self) -> Value {
         let mut args = self.action.to_json();
-        if let Some(base) = self.base {
-            args[BASE_FIELD] = json!(base);
+        match self.base {
+            Some(AccountBase::Digest(digest)) => args[DIGEST_FIELD] = json!(digest),
+            Some(AccountBase::ObservedSlot(slot)) => args[SLOT_FIELD] = json!(slot),
+            None => {}
         }
         args
     }
 }
-
-const BASE_FIELD: &str = "account_base";
-const MAX_REVOKED_KEYS: usize = 32;
-const SPONSORSHIP_INDEX: usize = 5;
 
 impl SystemAction {
     /// Returns the existing account that the action changes, or whose contract it changes, if `sender` sends it.
@@ -97,7 +127,7 @@ impl SystemAction {
         matches!(self, Self::Deploy { .. } | Self::SetPaused { .. })
     }
 
-    fn accepts_account_base(&self) -> bool {
+    pub(crate) fn accepts_account_base(&self) -> bool {
         self.get_changed_account(Name::SYSTEM).is_some()
     }
 
@@ -126,73 +156,8 @@ impl SystemAction {
         matches!(self, Self::SetKeys { account, .. } if *account != sender)
     }
 
-    /// Returns whether the action can take a key or a right from `account`, or keeps one from it.
-    fn is_revocation(&self, account: &Account) -> bool {
-        match self {
-            Self::SetKeys { .. } | Self::RemoveKey { .. } => true,
-            Self::SetRole { role, .. } => role.is_none() || account.role.is_some(),
-            Self::SetSponsorship { sponsorship } => {
-                sponsorship.is_none() || account.sponsorship.is_some()
-            }
-            _ => self.accepts_account_base() && !self.depends_on_keys(account),
-        }
-    }
-
-    /// Returns the action's index in [`AccountRevision::restriction_counts`].
-    fn get_restriction_index(&self) -> Option<usize> {
-        match self {
-            Self::SetAllowance { .. } => Some(0),
-            Self::SetQuota { .. } => Some(1),
-            Self::SetDeployPermission { .. } => Some(2),
-            Self::SetRole { .. } => Some(3),
-            Self::SetBanned { .. } => Some(4),
-            Self::SetSponsorship { .. } => Some(SPONSORSHIP_INDEX),
-            _ => None,
-        }
-    }
-
-    /// Returns the successor of `revision` once `sender` has run the action on `account`, or `None`
-    /// if it stays.
-    pub fn compute_next_revision(
-        &self,
-        sender: Name,
-        account: &Account,
-        mut revision: AccountRevision,
-    ) -> Option<AccountRevision> {
-        let removed_keys = (account.keys.iter()).filter(|key| match self {
-            Self::SetKeys { keys, .. } => !keys.contains(key),
-            Self::RemoveKey { public_key } => key.public_key == *public_key,
-            _ => false,
-        });
-        let removes_full_key = removed_keys.clone().any(|key| key.scope == KeyScope::Full);
-        let removed_keys = Vec::from_iter(removed_keys.map(|key| key.public_key));
-        let count = match self {
-            Self::RemoveKey { .. } if !removes_full_key => None,
-            Self::Deploy { .. } => Some(&mut revision.deployment_count),
-            Self::SetPaused { .. } => Some(&mut revision.pause_count),
-            _ if self.is_revocation(account) => Some(&mut revision.revocation_count),
-            _ => return None,
-        };
-        if let Some(count) = count {
-            *count = count.saturating_add(1);
-        }
-        let ends_sponsorship = self.is_recovery(sender) && account.sponsorship.is_some();
-        let index =
-            (self.get_restriction_index()).or(ends_sponsorship.then_some(SPONSORSHIP_INDEX));
-        if let Some(index) = index {
-            let count = &mut revision.restriction_counts[index];
-            *count = count.saturating_add(1);
-        }
-        revision.recovery_count =
-            (revision.recovery_count).saturating_add(self.is_recovery(sender).into());
-        revision.revoked_key_count = (revision.revoked_key_count)
-            .saturating_add(removed_keys.len().try_into().unwrap_or(u64::MAX));
-        revision.revoked_keys.splice(..0, removed_keys);
-        revision.revoked_keys.truncate(MAX_REVOKED_KEYS);
-        Some(revision)
-    }
-
-    fn get_new_keys(&self) -> &[AccountKey] {
+    /// Returns the keys that the action lists for an existing account.
+    pub(crate) fn get_new_keys(&self) -> &[AccountKey] {
         match self {
             Self::SetKeys { keys, .. } => keys,
             Self::AddKey { key } => std::slice::from_ref(key),
@@ -200,104 +165,11 @@ impl SystemAction {
         }
     }
 
-    fn lists_key(&self, public_key: &PublicKey) -> bool {
+    /// Returns the new keys, or the key that the action removes.
+    pub(crate) fn list_named_keys(&self) -> Vec<PublicKey> {
         match self {
-            Self::RemoveKey { public_key: key } => key == public_key,
-            _ => (self.get_new_keys().iter()).any(|key| key.public_key == *public_key),
+            Self::RemoveKey { public_key } => vec![*public_key],
+            _ => Vec::from_iter(self.get_new_keys().iter().map(|key| key.public_key)),
         }
-    }
-
-    /// Returns whether the base holds [`AccountRevision::revoked_key_count`], unless the action is a
-    /// recovery. A new full key needs none, because its removal advances `revocation_count`.
-    fn depends_on_revoked_keys(&self) -> bool {
-        matches!(self, Self::RemoveKey { .. })
-            || (self.get_new_keys().iter()).any(|key| key.scope != KeyScope::Full)
-    }
-
-    /// Returns whether the action of `sender` may run on `account` if it has `base`.
-    pub fn is_current_base(
-        &self,
-        base: Hash,
-        sender: Name,
-        account: &Account,
-        revision: &AccountRevision,
-    ) -> bool {
-        let is_base_of = |account: &Account, revision: &AccountRevision| {
-            base == self.compute_account_base(sender, account, revision)
-        };
-        if is_base_of(account, revision) {
-            return true;
-        }
-        if self.is_recovery(sender) {
-            // A recovery to new keys stays current even if a thief has added them meanwhile.
-            return is_base_of(&Account::default(), revision);
-        }
-        // The keys that were revoked since the signature do not matter if the action lists none.
-        let mut earlier = revision.clone();
-        self.depends_on_revoked_keys()
-            && (revision.revoked_keys.iter())
-                .take_while(|key| !self.lists_key(key))
-                .zip((0..revision.revoked_key_count).rev())
-                .any(|(_, key_count)| {
-                    earlier.revoked_key_count = key_count;
-                    is_base_of(account, &earlier)
-                })
-    }
-
-    /// Returns the digest of the parts of `account` and its `revision` that the action of `sender`
-    /// replaces or depends on.
-    pub fn compute_account_base(
-        &self,
-        sender: Name,
-        account: &Account,
-        revision: &AccountRevision,
-    ) -> Hash {
-        let mut replaced_value = match self {
-            Self::SetAllowance { .. } => encode(&account.window.allowance_us),
-            Self::SetQuota { .. } => encode(&account.storage_quota_bytes),
-            Self::SetDeployPermission { .. } => encode(&account.can_deploy),
-            // Other session keys come and go without affecting the change.
-            Self::SetKeys { .. } | Self::AddKey { .. } => encode(&Vec::from_iter(
-                (account.keys.iter()).filter(|key| self.lists_key(&key.public_key)),
-            )),
-            Self::SetRole { .. } => encode(&account.role.as_ref().map(|grant| grant.role)),
-            Self::SetBanned { .. } => encode(&account.is_banned),
-            Self::SetSponsorship { sponsorship } => encode(&(
-                account.sponsorship,
-                sponsorship.map(|_| revision.revocation_count),
-            )),
-            Self::Deploy { .. } => encode(&revision.deployment_count),
-            Self::SetPaused { .. } => encode(&revision.pause_count),
-            _ => Vec::new(),
-        };
-        // Only a sender who may change the value can advance its count, so the target of a
-        // restriction cannot make it stale.
-        if let Some(index) = self.get_restriction_index() {
-            replaced_value.extend(encode(&revision.restriction_counts[index]));
-        }
-        let full_keys = (account.keys.iter()).filter(|key| key.scope == KeyScope::Full);
-        let authority = if self.is_recovery(sender) {
-            // A thief who does not know the new keys must not be able to make a recovery stale.
-            let revoked_count = (revision.revoked_keys.iter())
-                .filter(|key| self.lists_key(key))
-                .count();
-            Some((
-                revoked_count.try_into().unwrap_or(u8::MAX),
-                Vec::new(),
-                revision.recovery_count,
-            ))
-        } else {
-            if self.depends_on_revoked_keys() {
-                replaced_value.extend(encode(&revision.revoked_key_count));
-            }
-            let count = revision.revocation_count;
-            (self.depends_on_keys(account))
-                .then(|| (account.threshold, Vec::from_iter(full_keys), count))
-        };
-        Hash::of_parts(&[
-            b"meterchain/account-base/v1",
-            &encode(&authority),
-            &replaced_value,
-        ])
     }
 }

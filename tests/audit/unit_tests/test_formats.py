@@ -60,6 +60,14 @@ class FormatsTest(unittest.TestCase):
         expected = [CallReceipt(call, None, 3, 1), CallReceipt(call, "arithmetic_overflow", 3, 0)]
         self.assertEqual([receipt.calls for receipt in receipts], [expected, []])
 
+    def test_version_5_transaction_and_overdraft_decode(self) -> None:
+        transaction = read_signed_transaction(Reader(read_vector("v5_signed_transaction")))
+        self.assertEqual(transaction.id, read_vector("v5_transaction_id").hex())
+        fields = (transaction.max_cpu_us, transaction.incarnation, transaction.sponsor)
+        self.assertEqual(fields, (1000, 2, "arcade"))
+        receipt = read_receipt(Reader(read_vector("v5_overdraft_receipt")))
+        self.assertEqual((receipt.error_code, receipt.charged_us), ("too_many_keys", 4))
+
     def test_ordered_proof_must_hold_the_entry(self) -> None:
         entries = {b"a": b"1", b"b": b"x" * 1024}
         step = {"bit_index": 7, "sibling": compute_root({b"b": entries[b"b"]}, 2)}

@@ -2,7 +2,10 @@
 
 use meterchain_metering::window::{WindowOverflow, compute_usage};
 use meterchain_state::StateReader;
-use meterchain_types::{Account, LocalFault, Name, Refusal, Rules, Transaction, UsageWindow};
+use meterchain_types::{
+    Account, AccountKey, KeyScope, LocalFault, Name, Refusal, Rules, Sponsorship, SystemAction,
+    Transaction, UsageWindow,
+};
 
 use crate::records::{read_account, read_sponsored_unpaid_us, read_sponsored_usage};
 
@@ -20,6 +23,7 @@ pub(crate) struct PayerWindows {
 impl PayerWindows {
     /// Returns `None` if `transaction` names a sponsor that does not pay for it.
     pub fn read(
+        rules: &Rules,
         state: &impl StateReader,
         transaction: &Transaction,
         sender: &Account,
@@ -30,17 +34,18 @@ impl PayerWindows {
                 player: None,
             }));
         };
-        Self::read_sponsored(state, &sponsor_name, transaction)
+        Self::read_sponsored(rules, state, &sponsor_name, transaction)
     }
 
     pub fn read_sponsored(
+        rules: &Rules,
         state: &impl StateReader,
         sponsor_name: &Name,
         transaction: &Transaction,
     ) -> Result<Option<Self>, LocalFault> {
         let Some(sponsor) = read_account(state, sponsor_name)?.filter(|sponsor| {
             !sponsor.is_banned
-                && (sponsor.sponsorship).is_some_and(|offer| offer.contract == transaction.contract)
+                && (sponsor.sponsorship).is_some_and(|offer| is_covered(rules, &offer, transaction))
         }) else {
             return Ok(None);
         };
@@ -61,6 +66,24 @@ impl PayerWindows {
             Ok(lowest_us.min(compute_usage(window, slot)?.available_us))
         })
     }
+}
+
+/// Returns whether `offer` pays for `transaction`. A player without an allowance must be able to
+/// start and end the session with which it calls the contract.
+fn is_covered(rules: &Rules, offer: &Sponsorship, transaction: &Transaction) -> bool {
+    if offer.contract == transaction.contract {
+        return true;
+    }
+    let may_change_session = rules.has_sponsored_sessions
+        && transaction.contract == Name::SYSTEM
+        && matches!(transaction.action.as_str(), "add_key" | "remove_key");
+    may_change_session
+        && match SystemAction::decode_under(rules, &transaction.action, &transaction.args) {
+            Ok(SystemAction::AddKey {
+                key: AccountKey { scope, .. },
+            }) => matches!(scope, KeyScope::Session { contract, .. } if contract == offer.contract),
+            action => action.is_ok(),
+        }
 }
 
 /// Returns what R9 compares `max_cpu_us` with. It is 0 without `windows`.

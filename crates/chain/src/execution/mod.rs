@@ -147,6 +147,7 @@ impl TransactionRun {
     /// That run did not record the read, or each sponsored transaction would invalidate the next.
     pub fn is_sponsor_check_current(
         &self,
+        rules: &Rules,
         state: &impl StateReader,
         transaction: &SignedTransaction,
         slot: u64,
@@ -154,7 +155,7 @@ impl TransactionRun {
         let Some(sponsor_name) = &transaction.options.sponsor else {
             return Ok(true);
         };
-        let windows = PayerWindows::read_sponsored(state, sponsor_name, transaction)?;
+        let windows = PayerWindows::read_sponsored(rules, state, sponsor_name, transaction)?;
         let verdict = check_allowance(compute_available_us(windows, slot), transaction);
         Ok(verdict == self.allowance_verdict)
     }
@@ -186,7 +187,7 @@ pub fn execute_transaction<S: InputSource>(
     sender: Account,
     source: S,
 ) -> Result<TransactionOutput, ExecutionError<S::Error>> {
-    let windows = PayerWindows::read(state, transaction, &sender)?;
+    let windows = PayerWindows::read(environment.rules, state, transaction, &sender)?;
     let available_us = compute_available_us(windows, environment.slot);
     execute_with_allowance(
         environment,
@@ -251,7 +252,7 @@ pub(crate) fn run_transaction<S: InputSource>(
     sender: Account,
     source: S,
 ) -> Result<TransactionRun, ExecutionError<S::Error>> {
-    let available_us = read_available_us(state, transaction, &sender, environment.slot)?;
+    let available_us = read_available_us(environment, state, transaction, &sender)?;
     run_with_allowance(
         environment,
         state,
@@ -264,13 +265,18 @@ pub(crate) fn run_transaction<S: InputSource>(
 
 /// See [`TransactionRun::is_sponsor_check_current`] for why it reads the block's state.
 pub(crate) fn read_available_us(
+    environment: &Environment<'_>,
     state: &TransactionState<'_>,
     transaction: &SignedTransaction,
     sender: &Account,
-    slot: u64,
 ) -> Result<Result<u64, WindowOverflow>, LocalFault> {
-    let windows = PayerWindows::read(&state.get_block_state(), transaction, sender)?;
-    Ok(compute_available_us(windows, slot))
+    let windows = PayerWindows::read(
+        environment.rules,
+        &state.get_block_state(),
+        transaction,
+        sender,
+    )?;
+    Ok(compute_available_us(windows, environment.slot))
 }
 
 /// Like [`run_transaction`], with the result of [`read_available_us`].
@@ -321,6 +327,8 @@ pub(crate) fn run_with_allowance<S: InputSource>(
         sender,
         sponsor_name: transaction.options.sponsor,
         sponsored_unpaid_us,
+        allows_overdraft: environment.rules.has_sponsor_overdrafts
+            && transaction.options.sponsor.is_some(),
         contract: transaction.contract,
         storage_deltas,
     };

@@ -69,6 +69,8 @@ pub(super) struct Settlement {
     pub sponsor_name: Option<Name>,
     /// What the sponsor's earlier bills left unpaid, under rules that keep it apart from the sender's.
     pub sponsored_unpaid_us: Option<u64>,
+    /// Whether the payer is charged at once for the resources that the bill does not cover.
+    pub allows_overdraft: bool,
     pub contract: Name,
     pub storage_deltas: StorageDeltas,
 }
@@ -107,10 +109,12 @@ impl Settlement {
         state: &mut TransactionState<'_>,
         receipt: &mut Receipt,
     ) -> Result<(), Halt> {
-        let charge =
-            |window| add_charge(&window, self.slot, receipt.cpu_us).map_err(ErrorCode::from);
+        receipt.has_overdraft =
+            self.allows_overdraft && u64::from(receipt.resource_us) > receipt.cpu_us;
+        let charged_us = receipt.charged_us();
+        let charge = |window| add_charge(&window, self.slot, charged_us).map_err(ErrorCode::from);
         let compute_unpaid_us = |previous_us: u64| {
-            (previous_us.saturating_add(receipt.resource_us.into())).saturating_sub(receipt.cpu_us)
+            (previous_us.saturating_add(receipt.resource_us.into())).saturating_sub(charged_us)
         };
         let mut sender = self.sender;
         let mut payer_window = sender.window;
@@ -166,6 +170,7 @@ fn discard_on_failure(
         Ok(()) => {}
         Err(Halt::Outcome(code)) => {
             receipt.record_failure(code);
+            receipt.has_overdraft = false;
             state.discard_writes();
         }
         Err(Halt::Fault(fault)) => return Err(fault),

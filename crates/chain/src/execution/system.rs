@@ -4,18 +4,20 @@ use meterchain_crypto::has_valid_keys;
 use meterchain_metering::InputSource;
 use meterchain_metering::window::{WindowOverflow, add_charge, compute_usage};
 use meterchain_types::{
-    Account, AccountKey, ContractRecord, ContractVersion, EpochConfig, ErrorCode, Event, Hash,
-    KeyScope, LocalFault, Name, Parameters, Producer, Role, RoleGrant, SystemAction, SystemRequest,
-    Transaction, UsageWindow, Version, compute_epoch_base, state_key,
+    Account, AccountBase, AccountKey, ChangeSlots, ContractRecord, ContractVersion, EpochConfig,
+    ErrorCode, Event, Hash, KeyScope, LocalFault, MAX_LIFETIME_SLOTS, Name, Parameters, Producer,
+    Role, RoleGrant, SystemAction, SystemRequest, Transaction, UsageWindow, Version,
+    compute_epoch_base, state_key,
 };
 use meterchain_vm::fuel::CHECKPOINT_INTERVAL;
 use meterchain_vm::{Execution, Halt, Host, validate_module};
 
 use super::host::TransactionHost;
 use crate::records::{
-    compute_code_bytes, read_account, read_account_revision, read_contract, read_epoch,
+    compute_code_bytes, read_account, read_account_revision, read_change_slots, read_contract,
+    read_epoch,
 };
-use crate::validate_keys;
+use crate::{InvalidKeys, validate_keys};
 
 /// Returns a new account whose carried-over usage `used_us` is charged at `slot`.
 pub(crate) fn create_account(
@@ -52,6 +54,7 @@ pub(super) fn run_system_action<S: InputSource>(
     let mut call = SystemCall {
         host,
         sender: transaction.sender,
+        expiry_slot: transaction.expiry_slot,
         fuel: initial_fuel,
         events: Vec::new(),
     };
@@ -86,6 +89,7 @@ pub(super) fn run_system_action<S: InputSource>(
 struct SystemCall<'a, 'host, 'block, S: InputSource> {
     host: &'a mut TransactionHost<'host, 'block, S>,
     sender: Name,
+    expiry_slot: u64,
     fuel: u64,
     /// Those of a retried call.
     events: Vec<Event>,
@@ -149,9 +153,13 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
         Ok(require_condition(is_player, ErrorCode::Unauthorized)?)
     }
 
-    /// Checks `base` against the account that `action` changes, and counts a revocation.
-    fn advance_revision(&mut self, action: &SystemAction, base: Option<Hash>) -> Result<(), Halt> {
-        let sender = self.sender;
+    /// Checks `base` against the account that `action` changes, and records the change.
+    fn track_change(
+        &mut self,
+        action: &SystemAction,
+        base: Option<AccountBase>,
+    ) -> Result<(), Halt> {
+        let (sender, environment) = (self.sender, self.host.environment);
         let Some(name) = action.get_changed_account(sender) else {
             return Ok(());
         };
@@ -160,21 +168,37 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
             true => Account::default(),
             false => self.load_account(&name)?,
         };
-        let revision = read_account_revision(self.host.state, &name)?;
-        if let Some(base) = base {
-            let is_current = action.is_current_base(base, sender, &account, &revision);
+        let state = &mut *self.host.state;
+        if let Some(AccountBase::Digest(digest)) = base {
+            let revision = read_account_revision(state, &name)?;
+            let is_current = action.is_current_base(digest, sender, &account, &revision);
             require_condition(is_current, ErrorCode::StaleAccountChange)?;
         }
-        if let Some(revision) = action.compute_next_revision(sender, &account, revision) {
-            (self.host.state).write_record(&state_key::account_revision(&name), &revision)?;
+        if !environment.rules.has_change_slots {
+            let revision = read_account_revision(state, &name)?;
+            if let Some(revision) = action.compute_next_revision(sender, &account, revision) {
+                state.write_record(&state_key::account_revision(&name), &revision)?;
+            }
+            return Ok(());
         }
-        Ok(())
+        let observed_slot = match base {
+            Some(AccountBase::ObservedSlot(slot)) => slot,
+            // A digest can be pending when the revision stops advancing. Its signer may then have
+            // missed any change within the longest lifetime.
+            Some(AccountBase::Digest(_)) => self.expiry_slot.saturating_sub(MAX_LIFETIME_SLOTS),
+            None => u64::MAX,
+        };
+        let mut slots = read_change_slots(state, &name)?;
+        let is_current = slots.find_last_conflict(action, sender, &account) <= Some(observed_slot);
+        require_condition(is_current, ErrorCode::StaleAccountChange)?;
+        slots.record_change(action, sender, &account, environment.slot, observed_slot);
+        Ok(state.write_record(&state_key::change_slots(&name), &slots)?)
     }
 
     fn run_action(&mut self, SystemRequest { action, base }: SystemRequest) -> Result<(), Halt> {
         self.authorize_action(&action)?;
         if self.host.environment.rules.has_account_bases {
-            self.advance_revision(&action, base)?;
+            self.track_change(&action, base)?;
         }
         let environment = self.host.environment;
         let is_recovery = action.is_recovery(self.sender);
@@ -193,6 +217,11 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
                 let account =
                     create_account(keys, threshold, allowance_us, used_us, environment.slot)
                         .map_err(ErrorCode::from)?;
+                // The operator can sign a creation together with the grants that follow it.
+                if environment.rules.has_change_slots && self.sender != Name::OPERATOR {
+                    let slots = ChangeSlots::from_creation(environment.slot);
+                    (self.host.state).write_record(&state_key::change_slots(&name), &slots)?;
+                }
                 self.write_account(&name, &account)
             }
             SystemAction::SetAllowance {
@@ -389,7 +418,11 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
     }
 
     fn write_account(&mut self, name: &Name, account: &Account) -> Result<(), Halt> {
-        validate_keys(&account.keys, account.threshold).map_err(|_| ErrorCode::InvalidArguments)?;
+        let has_key_limit_error = self.host.environment.rules.has_key_limit_error;
+        validate_keys(&account.keys, account.threshold).map_err(|error| match error {
+            InvalidKeys::TooManyKeys { .. } if has_key_limit_error => ErrorCode::TooManyKeys,
+            _ => ErrorCode::InvalidArguments,
+        })?;
         self.host
             .state
             .write_record(&state_key::account(name), account)?;

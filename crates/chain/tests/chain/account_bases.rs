@@ -4,26 +4,80 @@ use meterchain_chain::records::read_account_revision;
 use meterchain_testkit::{TestChain, compile_probe, derive_full_key, parse_name};
 use meterchain_types::SystemAction::{self, *};
 use meterchain_types::{
-    AccountKey, CallId, ErrorCode, Hash, Role, Rules, Sponsorship, SystemRequest, Transaction,
+    AccountBase, AccountKey, CallId, ErrorCode, Hash, Role, Rules, Sponsorship, SystemRequest,
+    Transaction,
 };
 
 use crate::support::create_session_key;
 
-const STALE: Option<ErrorCode> = Some(ErrorCode::StaleAccountChange);
+pub const STALE: Option<ErrorCode> = Some(ErrorCode::StaleAccountChange);
+
+/// Runs each function with the digests of version 4, and with the slots of the latest version.
+macro_rules! test_both_bases {
+    ($($name:ident),* $(,)?) => {
+        mod digest {
+            $(#[test] fn $name() { super::$name(super::Rules::V4) })*
+        }
+        mod observed_slot {
+            $(#[test] fn $name() { super::$name(super::Rules::LATEST) })*
+        }
+    };
+}
+
+test_both_bases!(
+    new_key_stops_a_pending_grant_but_no_restriction,
+    pending_change_reinstates_no_revoked_key,
+    pending_change_reinstates_no_revoked_role,
+    pending_grant_is_stale_after_its_repetition_was_revoked,
+    thief_cannot_make_a_recovery_to_new_keys_stale,
+    pending_recovery_reinstates_no_key_that_the_owner_has_added_and_revoked,
+    removal_of_a_session_key_stops_no_grant_to_the_full_keys,
+    only_a_deployment_or_a_pause_makes_a_change_of_a_contract_stale,
+    no_order_of_two_changes_lets_a_pending_one_reinstate_a_removed_key,
+    holder_cannot_make_a_reduction_of_its_role_stale,
+    pending_restriction_is_stale_only_after_its_own_repetition_was_undone,
+    pending_pause_is_stale_after_a_resumption,
+    pending_end_of_a_sponsorship_is_stale_after_a_recovery,
+    pending_session_key_survives_up_to_32_removals_of_other_session_keys,
+    repeated_pause_is_stale_after_a_resumption,
+    pending_removal_depends_only_on_its_own_key_while_revoked_keys_is_full,
+);
 
 /// Returns a change with the base of the head.
-fn prepare_change(chain: &TestChain, sender: &str, action: &SystemAction) -> Transaction {
-    let name = action.get_changed_account(parse_name(sender)).unwrap();
-    let account = chain.get_account(name.as_str());
-    let revision = read_account_revision(&chain.head.state, &name).unwrap();
+pub fn prepare_change(chain: &TestChain, sender: &str, action: &SystemAction) -> Transaction {
+    match chain.head.epoch.get_rules().unwrap().has_change_slots {
+        true => attach_base(
+            chain,
+            sender,
+            action,
+            AccountBase::ObservedSlot(chain.head.header.slot),
+        ),
+        false => prepare_with_digest(chain, sender, action),
+    }
+}
+
+fn attach_base(
+    chain: &TestChain,
+    sender: &str,
+    action: &SystemAction,
+    base: AccountBase,
+) -> Transaction {
     let request = SystemRequest {
         action: action.clone(),
-        base: Some(action.compute_account_base(parse_name(sender), &account, &revision)),
+        base: Some(base),
     };
     Transaction {
         args: request.encode_args(),
         ..chain.create_system_transaction(sender, action)
     }
+}
+
+pub fn prepare_with_digest(chain: &TestChain, sender: &str, action: &SystemAction) -> Transaction {
+    let name = action.get_changed_account(parse_name(sender)).unwrap();
+    let account = chain.get_account(name.as_str());
+    let revision = read_account_revision(&chain.head.state, &name).unwrap();
+    let digest = action.compute_account_base(parse_name(sender), &account, &revision);
+    attach_base(chain, sender, action, AccountBase::Digest(digest))
 }
 
 /// Returns the action that gives `player0` its genesis key and `other_key`.
@@ -51,9 +105,8 @@ fn run_overtaken(
     chain.run_transaction(pending).error_code
 }
 
-#[test]
-fn new_key_stops_a_pending_grant_but_no_restriction() {
-    let (chain, account) = (TestChain::default(), parse_name("player0"));
+fn new_key_stops_a_pending_grant_but_no_restriction(rules: &Rules) {
+    let (chain, account) = (TestChain::with_rules(rules), parse_name("player0"));
     for is_grant in [true, false] {
         let limit = if is_grant { u64::MAX } else { 0 };
         for action in [
@@ -86,13 +139,12 @@ fn new_key_stops_a_pending_grant_but_no_restriction() {
     }
 }
 
-#[test]
-fn pending_change_reinstates_no_revoked_key() {
+fn pending_change_reinstates_no_revoked_key(rules: &Rules) {
     for key in [
         derive_full_key("lost"),
         create_session_key("lost", "arcade", u64::MAX),
     ] {
-        let mut chain = TestChain::default();
+        let mut chain = TestChain::with_rules(rules);
         chain.run_system_action("player0", &AddKey { key });
         let pending = prepare_change(&chain, "operator", &create_key_change(key));
         let public_key = key.public_key;
@@ -113,9 +165,8 @@ fn pending_change_reinstates_no_revoked_key() {
     }
 }
 
-#[test]
-fn pending_change_reinstates_no_revoked_role() {
-    let (mut chain, account) = (TestChain::default(), parse_name("player0"));
+fn pending_change_reinstates_no_revoked_role(rules: &Rules) {
+    let (mut chain, account) = (TestChain::with_rules(rules), parse_name("player0"));
     let [grant, revocation] = [Some(Role::default()), None].map(|role| SetRole { account, role });
     chain.run_system_action("operator", &grant);
     let pending = prepare_change(&chain, "operator", &grant);
@@ -125,9 +176,8 @@ fn pending_change_reinstates_no_revoked_role() {
     );
 }
 
-#[test]
-fn pending_grant_is_stale_after_its_repetition_was_revoked() {
-    let (mut chain, account) = (TestChain::default(), parse_name("player0"));
+fn pending_grant_is_stale_after_its_repetition_was_revoked(rules: &Rules) {
+    let (mut chain, account) = (TestChain::with_rules(rules), parse_name("player0"));
     let record = chain.get_account("player0");
     let (key, session_key) = (
         derive_full_key("lost"),
@@ -185,9 +235,8 @@ fn pending_grant_is_stale_after_its_repetition_was_revoked() {
     }
 }
 
-#[test]
-fn thief_cannot_make_a_recovery_to_new_keys_stale() {
-    let (chain, key) = (TestChain::default(), derive_full_key("new"));
+fn thief_cannot_make_a_recovery_to_new_keys_stale(rules: &Rules) {
+    let (chain, key) = (TestChain::with_rules(rules), derive_full_key("new"));
     let recovery = SetKeys {
         account: parse_name("player0"),
         keys: vec![key],
@@ -206,15 +255,14 @@ fn thief_cannot_make_a_recovery_to_new_keys_stale() {
     }
 }
 
-#[test]
-fn pending_recovery_reinstates_no_key_that_the_owner_has_added_and_revoked() {
+fn pending_recovery_reinstates_no_key_that_the_owner_has_added_and_revoked(rules: &Rules) {
     let key = derive_full_key("leaked");
     let public_key = key.public_key;
     for revocation in [
         RemoveKey { public_key },
         create_key_change(derive_full_key("safe")),
     ] {
-        let mut chain = TestChain::default();
+        let mut chain = TestChain::with_rules(rules);
         let recovery = SetKeys {
             account: parse_name("player0"),
             keys: vec![key],
@@ -229,9 +277,8 @@ fn pending_recovery_reinstates_no_key_that_the_owner_has_added_and_revoked() {
     }
 }
 
-#[test]
-fn removal_of_a_session_key_stops_no_grant_to_the_full_keys() {
-    let (mut chain, account) = (TestChain::default(), parse_name("player0"));
+fn removal_of_a_session_key_stops_no_grant_to_the_full_keys(rules: &Rules) {
+    let (mut chain, account) = (TestChain::with_rules(rules), parse_name("player0"));
     let key = create_session_key("session", "arcade", u64::MAX);
     chain.run_system_action("player0", &AddKey { key });
     let public_key = key.public_key;
@@ -253,9 +300,8 @@ fn removal_of_a_session_key_stops_no_grant_to_the_full_keys() {
     }
 }
 
-#[test]
-fn only_a_deployment_or_a_pause_makes_a_change_of_a_contract_stale() {
-    let mut chain = TestChain::default();
+fn only_a_deployment_or_a_pause_makes_a_change_of_a_contract_stale(rules: &Rules) {
+    let mut chain = TestChain::with_rules(rules);
     let [pause, resumption, unknown] =
         [("probe", true), ("probe", false), ("nobody", true)].map(|(name, is_paused)| SetPaused {
             contract: parse_name(name),
@@ -312,15 +358,14 @@ fn list_key_changes(key: AccountKey) -> Vec<(&'static str, SystemAction)> {
     ]
 }
 
-#[test]
-fn no_order_of_two_changes_lets_a_pending_one_reinstate_a_removed_key() {
+fn no_order_of_two_changes_lets_a_pending_one_reinstate_a_removed_key(rules: &Rules) {
     let mut failures = Vec::new();
     for key in [
         derive_full_key("lost"),
         create_session_key("lost", "arcade", u64::MAX),
     ] {
         let has_key = |chain: &TestChain| chain.get_account("player0").keys.contains(&key);
-        let (changes, mut base) = (list_key_changes(key), TestChain::default());
+        let (changes, mut base) = (list_key_changes(key), TestChain::with_rules(rules));
         for _ in 0..2 {
             for (first, second) in changes
                 .iter()
@@ -363,7 +408,7 @@ fn version_3_stores_no_revision() {
 fn only_a_change_of_an_account_under_version_4_has_a_base() {
     let mut chain = TestChain::with_rules(Rules::V3);
     let action = create_key_change(derive_full_key("other"));
-    let pending = prepare_change(&chain, "operator", &action);
+    let pending = prepare_with_digest(&chain, "operator", &action);
     let request = SystemRequest::decode(&pending.action, &pending.args).unwrap();
     assert_eq!(
         SystemRequest::from_json("set_keys", &request.to_json()).unwrap(),
@@ -379,15 +424,14 @@ fn only_a_change_of_an_account_under_version_4_has_a_base() {
 
     let request = SystemRequest {
         action: CancelCall { id: CallId::ZERO },
-        base: Some(Hash::ZERO),
+        base: Some(AccountBase::Digest(Hash::ZERO)),
     };
     assert!(SystemRequest::decode(&request.action.name(), &request.encode_args()).is_err());
     assert!(SystemRequest::from_json("cancel_call", &request.to_json()).is_err());
 }
 
-#[test]
-fn holder_cannot_make_a_reduction_of_its_role_stale() {
-    let (mut chain, account) = (TestChain::default(), parse_name("player0"));
+fn holder_cannot_make_a_reduction_of_its_role_stale(rules: &Rules) {
+    let (mut chain, account) = (TestChain::with_rules(rules), parse_name("player0"));
     let create_change = |update: fn(&mut Role)| {
         let mut role = Role {
             can_ban: true,
@@ -416,6 +460,9 @@ fn holder_cannot_make_a_reduction_of_its_role_stale() {
             SetSponsorship { sponsorship: None },
             create_key_change(derive_full_key("other")),
         ] {
+            // A digest shares one counter between the keys and all settings.
+            let is_conflict = !rules.has_change_slots || matches!(later, SetKeys { .. });
+            let expected = expected.filter(|_| is_conflict);
             let pending = prepare_change(&chain, "operator", &action);
             let error_code = run_overtaken(&chain, pending, "player0", &later);
             assert_eq!(error_code, expected, "{action:?} after {later:?}");
@@ -423,9 +470,8 @@ fn holder_cannot_make_a_reduction_of_its_role_stale() {
     }
 }
 
-#[test]
-fn pending_restriction_is_stale_only_after_its_own_repetition_was_undone() {
-    let (mut chain, account) = (TestChain::default(), parse_name("player0"));
+fn pending_restriction_is_stale_only_after_its_own_repetition_was_undone(rules: &Rules) {
+    let (mut chain, account) = (TestChain::with_rules(rules), parse_name("player0"));
     let key = derive_full_key("second");
     let public_key = key.public_key;
     let offer = Sponsorship {
@@ -490,9 +536,8 @@ fn pending_restriction_is_stale_only_after_its_own_repetition_was_undone() {
     }
 }
 
-#[test]
-fn pending_pause_is_stale_after_a_resumption() {
-    let (mut chain, contract) = (TestChain::default(), parse_name("probe"));
+fn pending_pause_is_stale_after_a_resumption(rules: &Rules) {
+    let (mut chain, contract) = (TestChain::with_rules(rules), parse_name("probe"));
     let actions = [true, false].map(|is_paused| SetPaused {
         contract,
         is_paused,
@@ -504,9 +549,8 @@ fn pending_pause_is_stale_after_a_resumption() {
     assert_eq!(chain.run_transaction(pending).error_code, STALE);
 }
 
-#[test]
-fn pending_end_of_a_sponsorship_is_stale_after_a_recovery() {
-    let mut chain = TestChain::default();
+fn pending_end_of_a_sponsorship_is_stale_after_a_recovery(rules: &Rules) {
+    let mut chain = TestChain::with_rules(rules);
     let offer = Sponsorship {
         contract: parse_name("arcade"),
         player_allowance_us: 1,
@@ -520,10 +564,8 @@ fn pending_end_of_a_sponsorship_is_stale_after_a_recovery() {
     assert_eq!(chain.run_transaction(pending).error_code, STALE);
 }
 
-#[test]
-fn pending_session_key_survives_up_to_32_removals_of_other_session_keys() {
+fn pending_session_key_survives_up_to_32_removals_of_other_session_keys(rules: &Rules) {
     let key = create_session_key("new", "arcade", u64::MAX);
-    let other_key = create_session_key("old", "arcade", u64::MAX);
     let add_and_remove = |chain: &mut TestChain, key: AccountKey| {
         let public_key = key.public_key;
         for action in [AddKey { key }, RemoveKey { public_key }] {
@@ -532,7 +574,7 @@ fn pending_session_key_survives_up_to_32_removals_of_other_session_keys() {
     };
     for action in [AddKey { key }, create_key_change(key)] {
         for is_revoked in [false, true] {
-            let mut chain = TestChain::default();
+            let mut chain = TestChain::with_rules(rules);
             // A removal before the signature does not count.
             add_and_remove(&mut chain, key);
             let pending = Transaction {
@@ -543,7 +585,8 @@ fn pending_session_key_survives_up_to_32_removals_of_other_session_keys() {
                 add_and_remove(&mut chain, key);
             }
             for removal_count in 1..=33 {
-                add_and_remove(&mut chain, other_key);
+                let name = format!("old{removal_count}");
+                add_and_remove(&mut chain, create_session_key(&name, "arcade", u64::MAX));
                 assert_eq!(
                     chain.clone().run_transaction(pending.clone()).error_code,
                     STALE.filter(|_| is_revoked || removal_count > 32),
@@ -554,9 +597,8 @@ fn pending_session_key_survives_up_to_32_removals_of_other_session_keys() {
     }
 }
 
-#[test]
-fn repeated_pause_is_stale_after_a_resumption() {
-    let (mut chain, contract) = (TestChain::default(), parse_name("probe"));
+fn repeated_pause_is_stale_after_a_resumption(rules: &Rules) {
+    let (mut chain, contract) = (TestChain::with_rules(rules), parse_name("probe"));
     let [pause, resumption] = [true, false].map(|is_paused| SetPaused {
         contract,
         is_paused,
@@ -569,8 +611,7 @@ fn repeated_pause_is_stale_after_a_resumption() {
     );
 }
 
-#[test]
-fn pending_removal_depends_only_on_its_own_key_while_revoked_keys_is_full() {
+fn pending_removal_depends_only_on_its_own_key_while_revoked_keys_is_full(rules: &Rules) {
     let key = create_session_key("stored", "arcade", u64::MAX);
     let other_key = create_session_key("other", "arcade", u64::MAX);
     let remove_and_add = |chain: &mut TestChain, key: AccountKey| {
@@ -579,7 +620,7 @@ fn pending_removal_depends_only_on_its_own_key_while_revoked_keys_is_full() {
             assert_eq!(chain.run_system_action("player0", &action).error_code, None);
         }
     };
-    let mut chain = TestChain::default();
+    let mut chain = TestChain::with_rules(rules);
     for key in [key, other_key] {
         chain.run_system_action("player0", &AddKey { key });
     }
@@ -606,23 +647,4 @@ fn pending_removal_depends_only_on_its_own_key_while_revoked_keys_is_full() {
         threshold: 1,
     };
     assert_eq!(run_overtaken(&chain, pending, "player0", &later), None);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a pending addition reinstates a dropped session key")]
-fn known_issue_pending_addition_is_stale_after_its_key_expired_and_was_dropped() {
-    let mut chain = TestChain::default();
-    let [long, expired, other] =
-        [("key", u64::MAX), ("key", 0), ("other", u64::MAX)].map(|(name, expiry_slot)| AddKey {
-            key: create_session_key(name, "arcade", expiry_slot),
-        });
-    let pending = prepare_change(&chain, "player0", &long);
-    for action in [expired, other] {
-        assert_eq!(chain.run_system_action("player0", &action).error_code, None);
-    }
-    assert_eq!(
-        chain.run_transaction(pending).error_code,
-        STALE,
-        "known issue: a pending addition reinstates a dropped session key"
-    );
 }

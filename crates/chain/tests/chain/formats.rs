@@ -322,6 +322,35 @@ fn transaction_format_3_is_stable() {
 }
 
 #[test]
+fn changes_of_version_5_are_stable() {
+    let (account, key) = (parse_name("alice"), create_session_key());
+    let action = SystemAction::SetKeys {
+        account,
+        keys: vec![key],
+        threshold: 1,
+    };
+    let mut slots = ChangeSlots::from_creation(1);
+    slots.record_change(&action, Name::OPERATOR, &Account::default(), 2, 1);
+    let entry = [&state_key::change_slots(&account)[..], &encode(&slots)];
+    assert_golden("v5_change_slots", entry.concat());
+    let base = Some(AccountBase::ObservedSlot(3));
+    let request = SystemRequest { action, base };
+    assert_golden("v5_set_keys", request.encode_args());
+    assert_eq!(request.to_json()["observed_slot"], 3);
+    assert_eq!(
+        SystemRequest::from_json("set_keys", &request.to_json()).unwrap(),
+        request
+    );
+    let receipt = Receipt {
+        error_code: Some(ErrorCode::TooManyKeys),
+        resource_us: 4,
+        has_overdraft: true,
+        ..Receipt::default()
+    };
+    assert_encoding("v5_overdraft_receipt", &receipt);
+}
+
+#[test]
 fn formats_of_version_2_are_stable() {
     let chain = TestChain::new(&create_fixed_genesis());
     let (account, contract) = (parse_name("alice"), parse_name("arcade"));
@@ -616,7 +645,9 @@ fn formats_of_version_4_are_stable() {
             .compute_account_base(Name::OPERATOR, &record, &revision)
             .0,
     );
-    let base = Some(action.compute_account_base(account, &record, &revision));
+    let base = Some(AccountBase::Digest(
+        action.compute_account_base(account, &record, &revision),
+    ));
     assert_golden("v4_set_keys", SystemRequest { action, base }.encode_args());
     assert_golden(
         "v4_owed_bytes_key",

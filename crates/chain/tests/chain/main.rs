@@ -5,6 +5,7 @@ mod abi_fingerprints;
 mod account_bases;
 mod billing;
 mod builder;
+mod change_slots;
 mod cold_state;
 mod deferred_calls;
 mod deployment_limits;

@@ -371,16 +371,7 @@ fn calls_from_before_and_after_version_4_free_what_they_counted() {
     let expected = get_counted_bytes(&chain);
     set_paused(&mut chain, "callee", true);
     let (old_id, _) = play_with_call(&mut chain, &[EmitEvent; 3]);
-    let upgrade = SystemAction::ScheduleEpoch {
-        activation_height: 0,
-        protocol_version: 4,
-        producers: chain.head.epoch.producers.clone(),
-        parameters: chain.head.epoch.parameters.clone(),
-    };
-    assert_eq!(
-        chain.run_system_action("operator", &upgrade).error_code,
-        None
-    );
+    switch_rules(&mut chain, Rules::V4);
     let (new_id, _) = play_with_call(&mut chain, &[EmitEvent]);
     assert!(get_counted_bytes(&chain)[1] > 0);
     set_paused(&mut chain, "callee", false);

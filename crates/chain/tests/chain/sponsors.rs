@@ -4,7 +4,7 @@ use meterchain_chain::Chain;
 use meterchain_chain::records::read_sponsored_unpaid_us;
 use meterchain_platform::WorkerPool;
 use meterchain_testkit::Step::{self, *};
-use meterchain_testkit::{TestChain, parse_name};
+use meterchain_testkit::{TestChain, derive_full_key, parse_name};
 use meterchain_types::{
     ErrorCode, Receipt, Refusal, Rules, SignedTransaction, Sponsorship, SystemAction, Transaction,
 };
@@ -237,30 +237,35 @@ fn sponsor_pays_nothing_that_the_player_left_unpaid_elsewhere() {
     assert_eq!(chain.get_account("player0").unpaid_us, unpaid_us);
 }
 
+fn get_sponsored_unpaid_us(chain: &TestChain) -> u64 {
+    let (sponsor, player) = (parse_name("callee"), parse_name("player0"));
+    read_sponsored_unpaid_us(&chain.head.state, &sponsor, &player).unwrap()
+}
+
 #[test]
-fn sponsor_pays_what_its_own_bills_left_unpaid() {
-    let mut chain = create_sponsored_chain(100_000, 100_000);
-    let get_unpaid_us = |chain: &TestChain| {
-        let (sponsor, player) = (parse_name("callee"), parse_name("player0"));
-        read_sponsored_unpaid_us(&chain.head.state, &sponsor, &player).unwrap()
-    };
-    let receipt = chain.run_transaction(add_sponsor(create_underpaid_call(&chain), 500));
-    let unpaid_us = u64::from(receipt.resource_us) - 500;
-    assert_eq!(
-        (
-            get_unpaid_us(&chain),
-            chain.get_account("player0").unpaid_us
-        ),
-        (unpaid_us, 0)
-    );
-    let transaction = add_sponsor(chain.create_script("player0", &[]), 0);
-    let max_cpu_us = suggest_limit(&chain, &transaction);
-    let receipt = chain.run_transaction(Transaction {
-        max_cpu_us,
-        ..transaction
-    });
-    assert_eq!(receipt.cpu_us, unpaid_us + u64::from(receipt.resource_us));
-    assert_eq!(get_unpaid_us(&chain), 0);
+fn sponsor_pays_what_its_own_bills_left_unpaid_under_version_4() {
+    for next_rules in [Rules::V4, Rules::LATEST] {
+        let mut chain = TestChain::with_rules(Rules::V4);
+        set_sponsorship(&mut chain, Some(100_000));
+        let receipt = chain.run_transaction(add_sponsor(create_underpaid_call(&chain), 500));
+        let unpaid_us = u64::from(receipt.resource_us) - 500;
+        assert_eq!(
+            (
+                get_sponsored_unpaid_us(&chain),
+                chain.get_account("player0").unpaid_us
+            ),
+            (unpaid_us, 0)
+        );
+        switch_rules(&mut chain, next_rules);
+        let transaction = add_sponsor(chain.create_script("player0", &[]), 0);
+        let max_cpu_us = suggest_limit(&chain, &transaction);
+        let receipt = chain.run_transaction(Transaction {
+            max_cpu_us,
+            ..transaction
+        });
+        assert_eq!(receipt.cpu_us, unpaid_us + u64::from(receipt.resource_us));
+        assert_eq!(get_sponsored_unpaid_us(&chain), 0);
+    }
 }
 
 #[test]
@@ -283,14 +288,82 @@ fn nodes_of_version_2_keep_a_debt_from_the_sponsor() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a debt with a sponsor stays unpaid")]
-fn known_issue_player_that_leaves_a_sponsor_leaves_its_last_call_unpaid() {
-    let mut chain = TestChain::default();
-    set_sponsorship(&mut chain, Some(100_000));
-    let sponsored = chain.run_transaction(add_sponsor(create_underpaid_call(&chain), 500));
-    let own = chain.run_script(&[]);
-    assert!(
-        sponsored.cpu_us + own.cpu_us >= u64::from(sponsored.resource_us + own.resource_us),
-        "known issue: a debt with a sponsor stays unpaid"
-    );
+fn sponsor_is_charged_at_once_for_the_resources_beyond_the_bill() {
+    // The smaller offer does not cover the overdraft.
+    for offer_us in [100_000, 500] {
+        let mut chain = create_sponsored_chain(100_000, offer_us);
+        let used_us = get_usage(&chain, "callee").used_us;
+        let call = chain.sign_transaction(add_sponsor(create_underpaid_call(&chain), 500));
+        let (block, _) = chain.build_block(&[call]);
+        let verdict = check_edited(&chain, &block, |_, entries| {
+            entries[0].receipt.has_overdraft = false;
+        });
+        assert_eq!(verdict, Err("R10"));
+        chain.apply_block(&block).unwrap();
+        let receipt = &block.entries[0].receipt;
+        let resource_us = u64::from(receipt.resource_us);
+        assert!(resource_us > 2_000);
+        assert_eq!(
+            (receipt.error_code, receipt.cpu_us, receipt.charged_us()),
+            (None, 500, resource_us)
+        );
+        assert_eq!(get_usage(&chain, "callee").used_us, used_us + resource_us);
+        assert_eq!(
+            get_player_available_us(&chain, "player0"),
+            offer_us.saturating_sub(resource_us)
+        );
+        assert_eq!(get_sponsored_unpaid_us(&chain), 0);
+        assert_eq!(chain.get_account("player0").unpaid_us, 0);
+    }
+}
+
+#[test]
+fn offer_pays_for_the_start_and_the_end_of_its_contracts_sessions() {
+    let session_key = create_session_key("session", "probe", u64::MAX);
+    let public_key = session_key.public_key;
+    let add_key = |key| SystemAction::AddKey { key };
+    for rules in [Rules::V4, Rules::LATEST] {
+        let mut chain = TestChain::with_rules(rules);
+        set_sponsorship(&mut chain, Some(10_000));
+        let (account, allowance_us) = (parse_name("player0"), 0);
+        chain.run_system_action(
+            "operator",
+            &SystemAction::SetAllowance {
+                account,
+                allowance_us,
+            },
+        );
+        for (action, is_covered) in [
+            (add_key(session_key), true),
+            (SystemAction::RemoveKey { public_key }, true),
+            (
+                add_key(create_session_key("other", "arcade", u64::MAX)),
+                false,
+            ),
+            (add_key(derive_full_key("other")), false),
+            (SystemAction::SetSponsorship { sponsorship: None }, false),
+        ] {
+            let is_covered = is_covered && rules.version >= 5;
+            let call = add_sponsor(chain.create_system_transaction("player0", &action), 500);
+            let admission = chain
+                .head
+                .check_admission(&chain.sign_transaction(call.clone()));
+            let refusal = admission.unwrap().err().map(|refusal| refusal.code());
+            assert_eq!(
+                refusal,
+                (!is_covered).then_some("not_sponsored"),
+                "{action:?}"
+            );
+            let available_us = get_player_available_us(&chain, "player0");
+            let receipt = chain.run_transaction(call);
+            assert_eq!(
+                receipt.error_code,
+                (!is_covered).then_some(ErrorCode::AllowanceExceeded)
+            );
+            assert_eq!(
+                get_player_available_us(&chain, "player0"),
+                available_us - receipt.charged_us()
+            );
+        }
+    }
 }

@@ -8,8 +8,8 @@ use meterchain_testkit::{
     Step, TestChain, create_steady_clocks, derive_full_key, parse_name, rebuild_block, sign_block,
 };
 use meterchain_types::{
-    AccountKey, Block, BlockEntry, BlockHeader, GenesisRow, Hash, KeyScope, Receipt,
-    SignedTransaction, Transaction, decode, state_key,
+    AccountKey, Block, BlockEntry, BlockHeader, GenesisRow, Hash, KeyScope, Receipt, Rules,
+    SignedTransaction, SystemAction, Transaction, decode, state_key,
 };
 use proptest::test_runner::{Config, RngSeed};
 
@@ -171,4 +171,19 @@ pub fn create_deep_rows(key: u8, row_count: usize) -> Vec<GenesisRow> {
         value: vec![0; 100],
     })
     .collect()
+}
+
+/// Appends the last block of the present epoch. The next one runs under `rules`.
+pub fn switch_rules(chain: &mut TestChain, rules: &Rules) {
+    let epoch = chain.head.epoch.clone();
+    let action = SystemAction::ScheduleEpoch {
+        activation_height: 0,
+        protocol_version: rules.version,
+        producers: epoch.producers.clone(),
+        parameters: epoch.parameters.clone(),
+    };
+    assert_eq!(
+        chain.run_system_action("operator", &action).error_code,
+        None
+    );
 }

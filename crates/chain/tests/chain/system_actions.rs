@@ -114,7 +114,7 @@ fn invalid_arguments_fail_with_their_code() {
         ),
         (set_keys(2, 3), InvalidArguments),
         (set_keys(17, 17), InvalidArguments),
-        (set_keys(MAX_ACCOUNT_KEYS + 1, 1), InvalidArguments),
+        (set_keys(MAX_ACCOUNT_KEYS + 1, 1), TooManyKeys),
         (
             AddKey {
                 key: derive_full_key("operator"),

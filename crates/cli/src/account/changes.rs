@@ -1,6 +1,6 @@
 //! The account commands that send one system action.
 
-use meterchain_chain::validate_keys;
+use meterchain_chain::{MAX_ACCOUNT_KEYS, validate_keys};
 use meterchain_crypto::derive_devnet_key;
 use meterchain_server::check_key_is_private;
 use meterchain_types::{AccountKey, KeyScope, Name, PublicKey, SystemAction};
@@ -102,6 +102,9 @@ pub struct SessionKey {
     /// A delay such as 8h, or a time such as 2027-03-01T09:00:00Z
     #[arg(long = "expires", value_name = "TIME", default_value = "1h")]
     expiry: FutureTime,
+    /// The account that pays, which must sponsor the contract
+    #[arg(long, value_name = "NAME")]
+    sponsor: Option<Name>,
 }
 
 #[derive(clap::Args)]
@@ -109,6 +112,9 @@ pub struct RemovedKey {
     /// The key
     #[arg(long)]
     public_key: KeyText,
+    /// The account that pays, which must have run `account sponsor`
+    #[arg(long, value_name = "NAME")]
+    sponsor: Option<Name>,
 }
 
 impl ChangeCommand {
@@ -130,13 +136,14 @@ impl ChangeCommand {
                 details.keys.to_action(*name, network).await?,
             ),
         };
+        let mut call = Call::system(sender, &action);
+        call.options.sponsor = match &self {
+            Self::AddSessionKey(change) => change.details.sponsor,
+            Self::RemoveKey(change) => change.details.sponsor,
+            _ => None,
+        };
         submit
-            .execute_call(
-                network,
-                Call::system(sender, &action),
-                Checks::default(),
-                output,
-            )
+            .execute_call(network, call, Checks::default(), output)
             .await
     }
 
@@ -205,6 +212,7 @@ impl Change<SessionKey> {
             public_key,
             contract,
             expiry,
+            ..
         } = self.details;
         let expiry_slot = expiry.resolve_slot(network.client.get_current_slot())?;
         anyhow::ensure!(
@@ -224,6 +232,17 @@ impl Change<SessionKey> {
                 "the key has a session for {other}, which this would end; use a new key, or remove that one first"
             );
         }
+        let is_kept = |key: &&AccountKey| match key.scope {
+            KeyScope::Full => true,
+            KeyScope::Session { expiry_slot, .. } => {
+                expiry_slot >= network.client.get_current_slot() && key.public_key != public_key
+            }
+        };
+        anyhow::ensure!(
+            keys.iter().filter(is_kept).count() < MAX_ACCOUNT_KEYS,
+            "{} has reached the limit of {MAX_ACCOUNT_KEYS} keys; end a session with `meterchain account remove-key`",
+            self.name
+        );
         let key = AccountKey {
             scope: KeyScope::Session {
                 contract,

@@ -5,11 +5,13 @@
 
 use anyhow::ensure;
 use meterchain_client::{AccountInfo, ChainInfo};
+use meterchain_server::load_genesis;
 use meterchain_types::{
-    Account, AccountRevision, KeyScope, Name, RoleGrant, Rules, SystemAction, SystemRequest,
-    UsageWindow,
+    Account, AccountBase, AccountRevision, Hash, KeyScope, Name, RoleGrant, Rules, SystemAction,
+    SystemRequest, UsageWindow,
 };
 use serde_json::{Map, Value, json};
+use tokio::sync::OnceCell;
 
 use crate::options::Network;
 use crate::submit::Call;
@@ -44,7 +46,7 @@ pub async fn read_replaced_state(network: &Network, call: &Call) -> anyhow::Resu
         let account = network.get_account(name).await?;
         let (revocation_count, account) = (account.revocation_count, convert_account(account));
         let mut state = describe_account(&action, &account);
-        // It is always 0 before protocol version 4.
+        // It advances only under protocol version 4.
         if revocation_count > 0
             && action.depends_on_keys(&account)
             && !action.is_recovery(call.sender)
@@ -76,17 +78,80 @@ pub async fn read_replaced_state(network: &Network, call: &Call) -> anyhow::Resu
 /// Makes the chain itself refuse `call` if the account that it changes differs at its execution,
 /// which can be minutes after [`check_unchanged`]. Protocol versions 1 to 3 cannot do so.
 pub async fn attach_account_base(network: &Network, call: Call) -> anyhow::Result<Call> {
-    match accepts_account_base(&call) && has_account_bases(network).await? {
-        true => read_account_base(network, call).await,
-        false => Ok(call),
+    BaseReader::new(network).attach_base(call, true).await
+}
+
+/// Attaches bases to a batch of calls, and reads what they share once.
+pub struct BaseReader<'a> {
+    network: &'a Network,
+    rules: OnceCell<&'static Rules>,
+    observed_slot: OnceCell<Option<u64>>,
+}
+
+impl<'a> BaseReader<'a> {
+    pub fn new(network: &'a Network) -> Self {
+        Self {
+            network,
+            rules: OnceCell::new(),
+            observed_slot: OnceCell::new(),
+        }
+    }
+
+    /// See [`attach_account_base`]. Without `allows_digest`, `call` gets no base under version 4.
+    pub async fn attach_base(&self, mut call: Call, allows_digest: bool) -> anyhow::Result<Call> {
+        let Some((name, action)) = decode_account_change(&call) else {
+            return Ok(call);
+        };
+        let observed_slot = self
+            .observed_slot
+            .get_or_try_init(|| self.read_observed_slot());
+        let base = match *observed_slot.await? {
+            Some(slot) => Some(AccountBase::ObservedSlot(slot)),
+            None if allows_digest && self.get_rules().await?.has_account_bases => {
+                let digest = read_digest(self.network, call.sender, name, &action).await?;
+                Some(AccountBase::Digest(digest))
+            }
+            None => None,
+        };
+        call.args = SystemRequest { action, base }.encode_args();
+        Ok(call)
+    }
+
+    async fn get_rules(&self) -> anyhow::Result<&'static Rules> {
+        let read_rules = async || {
+            let chain: ChainInfo = (self.network.client)
+                .request_with_retries(|node| node.get_json("/v1/chain"))
+                .await?;
+            anyhow::Ok(Rules::find(chain.protocol_version).unwrap_or(Rules::LATEST))
+        };
+        Ok(self.rules.get_or_try_init(read_rules).await?)
+    }
+
+    /// Returns the slot of the last final block, if the chain has change slots.
+    ///
+    /// While no node of a devnet answers, its genesis and its clock do. Any other chain needs a node,
+    /// because a clock that is ahead would hide the next changes.
+    async fn read_observed_slot(&self) -> anyhow::Result<Option<u64>> {
+        let client = &self.network.client;
+        if let Some(devnet) = &self.network.devnet
+            && client.get_chain().await.is_err()
+        {
+            let version = load_genesis(&devnet.get_genesis_path())?.protocol_version;
+            let has_slots = Rules::find(version).is_none_or(|rules| rules.has_change_slots);
+            return Ok(has_slots.then(|| client.get_current_slot()));
+        }
+        if !self.get_rules().await?.has_change_slots {
+            return Ok(None);
+        }
+        // Unlike the status, an account is never read below a height that the client has seen.
+        let operator: AccountInfo = client
+            .request_with_retries(|node| node.get_json("/v1/accounts/operator"))
+            .await?;
+        Ok(Some(operator.slot))
     }
 }
 
-/// Returns whether `call` changes an account and has no base yet.
-pub fn accepts_account_base(call: &Call) -> bool {
-    decode_account_change(call).is_some()
-}
-
+/// Returns the account that `call` changes and its action, unless it has a base already.
 fn decode_account_change(call: &Call) -> Option<(Name, SystemAction)> {
     let request = (call.contract == Name::SYSTEM)
         .then(|| SystemRequest::decode(&call.action, &call.args).ok())?
@@ -97,33 +162,26 @@ fn decode_account_change(call: &Call) -> Option<(Name, SystemAction)> {
     ))
 }
 
-pub async fn has_account_bases(network: &Network) -> anyhow::Result<bool> {
-    let chain: ChainInfo = (network.client)
-        .request_with_retries(|node| node.get_json("/v1/chain"))
-        .await?;
-    Ok(Rules::find(chain.protocol_version).is_none_or(|rules| rules.has_account_bases))
-}
-
-/// Like [`attach_account_base`], on a chain that [has bases](has_account_bases).
-pub async fn read_account_base(network: &Network, mut call: Call) -> anyhow::Result<Call> {
-    if let Some((name, action)) = decode_account_change(&call) {
-        // An account that is created meanwhile has keys, and so differs from the default one.
-        let account = network.client.find_account::<AccountInfo>(name).await?;
-        let revision = account.as_ref().map(|account| AccountRevision {
-            revocation_count: account.revocation_count,
-            recovery_count: account.recovery_count,
-            revoked_key_count: account.revoked_key_count,
-            deployment_count: account.deployment_count,
-            pause_count: account.pause_count,
-            restriction_counts: account.restriction_counts,
-            revoked_keys: account.revoked_keys.clone(),
-        });
-        let account = account.map(convert_account).unwrap_or_default();
-        let base =
-            Some(action.compute_account_base(call.sender, &account, &revision.unwrap_or_default()));
-        call.args = SystemRequest { action, base }.encode_args();
-    }
-    Ok(call)
+/// Returns the digest of the account `name` for `action` of `sender`.
+async fn read_digest(
+    network: &Network,
+    sender: Name,
+    name: Name,
+    action: &SystemAction,
+) -> anyhow::Result<Hash> {
+    // An account that is created meanwhile has keys, and so differs from the default one.
+    let account = network.client.find_account::<AccountInfo>(name).await?;
+    let revision = account.as_ref().map(|account| AccountRevision {
+        revocation_count: account.revocation_count,
+        recovery_count: account.recovery_count,
+        revoked_key_count: account.revoked_key_count,
+        deployment_count: account.deployment_count,
+        pause_count: account.pause_count,
+        restriction_counts: account.restriction_counts,
+        revoked_keys: account.revoked_keys.clone(),
+    });
+    let account = account.map(convert_account).unwrap_or_default();
+    Ok(action.compute_account_base(sender, &account, &revision.unwrap_or_default()))
 }
 
 /// Returns the record of `account`, without its usage.

@@ -2,7 +2,9 @@
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use meterchain_types::{Account, AccountRevision, EpochConfig, Hash, Name, decode, state_key};
+use meterchain_types::{
+    Account, AccountRevision, ChangeSlots, EpochConfig, Hash, Name, decode, state_key,
+};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -51,6 +53,7 @@ pub fn parse_key(key: &[u8]) -> Option<(&'static str, String, &[u8])> {
         state_key::OWED_BYTES_PREFIX => "owed_bytes",
         state_key::TOTAL_OWED_BYTES_PREFIX => "total_owed_bytes",
         state_key::ACCOUNT_REVISION_PREFIX => "account_revision",
+        state_key::CHANGE_SLOTS_PREFIX => "change_slots",
         state_key::OWED_CALL_PREFIX => return Some(("owed_call", hex::encode(rest), &[])),
         state_key::CANCELLED_CALL_PREFIX => {
             return Some(("cancelled_call", hex::encode(rest), &[]));
@@ -109,6 +112,7 @@ pub fn decode_value(key: &[u8], value: &[u8]) -> Option<Value> {
             json!(decode::<u64>(value).ok()?.to_string())
         }
         state_key::ACCOUNT_REVISION_PREFIX => json!(decode::<AccountRevision>(value).ok()?),
+        state_key::CHANGE_SLOTS_PREFIX => json!(decode::<ChangeSlots>(value).ok()?),
         state_key::EPOCH_PREFIX => json!(decode::<EpochConfig>(value).ok()?),
         _ => return None,
     })

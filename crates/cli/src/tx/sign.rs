@@ -15,14 +15,11 @@ use meterchain_types::{
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tokio::sync::OnceCell;
 
 use super::json_lines::{LineReader, LineWriter};
 use crate::options::{KeyOptions, Network, NetworkOptions};
 use crate::output::Output;
-use crate::preflight::replaced_state::{
-    accepts_account_base, attach_account_base, has_account_bases, read_account_base,
-};
+use crate::preflight::replaced_state::{BaseReader, attach_account_base};
 use crate::preflight::{check_call, check_new_points};
 use crate::submit::Call;
 
@@ -97,6 +94,15 @@ impl SignOptions {
     }
 }
 
+/// A batch often sets the limits of an account that an earlier line creates, which would make a
+/// digest of that account stale.
+fn is_limit_change(call: &Call) -> bool {
+    matches!(
+        call.decode_system_action(),
+        Some(SystemAction::SetAllowance { .. } | SystemAction::SetQuota { .. })
+    )
+}
+
 /// A line whose account base can still be missing.
 struct EncodedRequest {
     call: Call,
@@ -127,15 +133,12 @@ impl RequestEncoder {
                 break;
             }
         }
-        let (network, has_bases) = (&self.network, &OnceCell::new());
+        let (network, bases) = (&self.network, &BaseReader::new(&self.network));
         let attach_base = async |request: anyhow::Result<EncodedRequest>| {
             let mut request = request?;
-            if request.needs_base
-                && *has_bases
-                    .get_or_try_init(|| has_account_bases(network))
-                    .await?
-            {
-                request.call = read_account_base(network, request.call).await?;
+            if request.needs_base {
+                let allows_digest = !is_limit_change(&request.call);
+                request.call = bases.attach_base(request.call, allows_digest).await?;
             }
             anyhow::Ok(request)
         };
@@ -199,10 +202,8 @@ impl RequestEncoder {
                 check_call(&self.network, &call, false).await?;
                 false
             }
-            // A batch often sets these for an account that an earlier line creates or changes, which
-            // would make a base stale.
-            Some(SystemAction::SetAllowance { .. } | SystemAction::SetQuota { .. }) | None => false,
-            Some(_) => accepts_account_base(&call),
+            None => false,
+            Some(_) => true,
         };
         Ok(EncodedRequest {
             call,

@@ -85,7 +85,7 @@ fn sponsor_pays_up_to_the_limit_of_each_player_with_pending_bills_counted() {
 
 #[test]
 fn prepared_grant_reaches_no_key_that_was_added_meanwhile() {
-    for protocol_version in [3, 4] {
+    for protocol_version in [3, 4, 5] {
         let devnet = TestDevnet::start(&format!(
             "--producers 1 --accounts 1 --allowance-us 1000 --protocol-version {protocol_version}"
         ));
@@ -113,7 +113,7 @@ fn prepared_grant_reaches_no_key_that_was_added_meanwhile() {
             // The chain decides if the keys change after that check.
             let prepared = devnet.run_json(&format!("tx show {index}.json"))["transaction"].take();
             let (action, args) = (prepared["action"].as_str().unwrap(), &prepared["args"]);
-            if protocol_version == 4 {
+            if protocol_version >= 4 {
                 run(&format!(
                     "contract call system {action} {args} --sender operator --max-cpu-us 500"
                 ))
@@ -166,11 +166,45 @@ fn signed_change_of_keys_or_rights_does_not_undo_a_later_recovery() {
 
 #[test]
 fn prepared_grant_is_not_sent_after_a_revocation() {
-    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let devnet = TestDevnet::start("--producers 1 --accounts 1 --protocol-version 4");
     let run = |command: &str| devnet.run_command(&format!("{command} --devnet net"));
     run("account allow-deploy player0 --prepare grant.json").expect_success();
     run("account set-allowance player0 1000").expect_success();
     run("tx submit grant.json").expect_failure("stale: revocation_count");
+}
+
+#[test]
+fn prepared_grant_fails_after_a_revocation_that_changes_no_value() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let run = |command: &str| devnet.run_command(&format!("{command} --devnet net"));
+    run("account allow-deploy player0 --prepare grant.json").expect_success();
+    run("account allow-deploy player0 --revoke").expect_success();
+    let args = devnet.run_json("tx show grant.json")["transaction"]["args"].take();
+    run(&format!(
+        "contract call system set_deploy_permission {args} --sender operator --max-cpu-us 500"
+    ))
+    .expect_failure("stale_account_change");
+}
+
+#[test]
+fn sponsored_player_starts_and_ends_a_session_and_a_second_offer_is_refused() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let run = |command: &str| devnet.run_command(&format!("{command} --devnet net"));
+    run("account set-allowance player0 0").expect_success();
+    run("account sponsor arcade --player-allowance-us 1").expect_success();
+    run("account sponsor arcade --player-allowance-us 1000000").expect_success();
+    run("account sponsor arcade --contract system --player-allowance-us 1")
+        .expect_failure("arcade sponsors arcade, and an account has one offer");
+    let public_key = (devnet.run_command("key generate new.key").expect_success()).stdout;
+    let options = format!(
+        "player0 --public-key {} --sponsor arcade",
+        public_key.trim()
+    );
+    run(&format!(
+        "account add-session-key {options} --contract arcade"
+    ))
+    .expect_success();
+    run(&format!("account remove-key {options}")).expect_success();
 }
 
 #[test]
@@ -232,15 +266,13 @@ fn signed_ban_or_pause_undoes_no_later_change() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a signed allowance undoes a later one")]
-fn known_issue_signed_allowance_undoes_no_later_change() {
+fn signed_allowance_undoes_no_later_change() {
     let devnet = TestDevnet::start("--producers 1 --accounts 1");
     let changes =
         ["1000", "2000"].map(|value| json!({ "account": "player0", "allowance_us": value }));
     assert_eq!(
         run_delayed_change(&devnet, "set_allowance", &changes),
-        "stale_account_change",
-        "known issue: a signed allowance undoes a later one"
+        "stale_account_change"
     );
 }
 
@@ -288,7 +320,7 @@ fn signed_batch_replaces_a_session_key() {
 /// second request for the chain.
 #[test]
 fn batch_of_bans_reads_its_accounts_concurrently_and_outlasts_a_failed_request() {
-    let devnet = TestDevnet::start("--producers 1 --accounts 4");
+    let devnet = TestDevnet::start("--producers 1 --accounts 4 --protocol-version 4");
     let node = NodeClient::new(&devnet.get_url("p0")).unwrap();
     let (barrier, chain_request_count) = (Arc::new(Barrier::new(4)), Arc::new(AtomicUsize::new(0)));
     let request_count = chain_request_count.clone();

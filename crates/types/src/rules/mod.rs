@@ -51,6 +51,14 @@ pub struct Rules {
     pub has_incarnations: bool,
     /// Whether a change of an account can have a [`base`](crate::SystemRequest::base).
     pub has_account_bases: bool,
+    /// Whether accounts have [`ChangeSlots`](crate::ChangeSlots), and their revisions no longer advance.
+    pub has_change_slots: bool,
+    /// Whether a key beyond an account's limit fails as `too_many_keys`.
+    pub has_key_limit_error: bool,
+    /// Whether an offer also pays for adding a session key of its contract, and for removing a key.
+    pub has_sponsored_sessions: bool,
+    /// Whether a sponsor is charged at once for the resources that a bill does not cover.
+    pub has_sponsor_overdrafts: bool,
     /// Whether a recovery ends the account's sponsorship.
     pub ends_sponsorship_on_recovery: bool,
     /// Whether an overflowing division or conversion is `arithmetic_overflow`, and `cpu_exceeded`
@@ -83,6 +91,10 @@ impl Rules {
         has_slot_in_resumed_seed: false,
         has_incarnations: false,
         has_account_bases: false,
+        has_change_slots: false,
+        has_key_limit_error: false,
+        has_sponsored_sessions: false,
+        has_sponsor_overdrafts: false,
         ends_sponsorship_on_recovery: false,
         rejects_every_overflow: false,
         owed_call_limits: None,
@@ -108,6 +120,10 @@ impl Rules {
         has_slot_in_resumed_seed: false,
         has_incarnations: false,
         has_account_bases: false,
+        has_change_slots: false,
+        has_key_limit_error: false,
+        has_sponsored_sessions: false,
+        has_sponsor_overdrafts: false,
         ends_sponsorship_on_recovery: false,
         rejects_every_overflow: false,
         owed_call_limits: None,
@@ -151,6 +167,10 @@ impl Rules {
         has_incarnations: true,
         has_ordered_times: true,
         has_idempotency_keys: true,
+        has_change_slots: true,
+        has_key_limit_error: true,
+        has_sponsored_sessions: true,
+        has_sponsor_overdrafts: true,
         resources: Some(ResourceRules::V3),
         ..*Self::V4
     };

@@ -9,7 +9,7 @@ it takes effect again, also under protocol version 4.
 client to `remove_key`, and a change without a base is never stale.
 
 **Fix.** The base of a pause holds `pause_count`. The TypeScript client attaches a base to `remove_key`, and `tx sign`
-to every change but [allowances and quotas](../../open/signed-limit-undoes-later-one.md), which also covers an unban and a resumption.
+to every change but [allowances and quotas](signed-limit-undoes-later-one.md), which also covers an unban and a resumption.
 
 **Cost.** [More requests](../commands/signed-bans-expire.md) for each such change, so `tx sign` needs a node for it. Of two concurrent pauses,
 the second fails as stale, with the contract paused.

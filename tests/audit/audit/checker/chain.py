@@ -189,11 +189,11 @@ class ChainModel:
         elif (transaction.contract, transaction.action) == ("arcade", "transfer"):
             self.apply_transfer(transaction, receipt)
 
-    def list_windows(self, transaction: Transaction) -> list[Window]:
+    def list_windows(self, header: Header, transaction: Transaction) -> list[Window]:
         """Returns the windows in which `max_cpu_us` must be available."""
         if transaction.sponsor is None:
             return [self.windows[transaction.sender]]
-        if not self.sponsors.is_sponsored(transaction, self.roles.banned):
+        if not self.sponsors.is_sponsored(header, transaction, self.roles.banned):
             return [Window(0, 0, 0)]
         player_window = self.sponsors.get_player_window(transaction.sponsor, transaction.sender)
         return [self.windows[transaction.sponsor], player_window]
@@ -201,7 +201,7 @@ class ChainModel:
     def charge_payer(self, header: Header, transaction: Transaction, receipt: Receipt) -> None:
         report, slot, sponsor = self.report, header.slot, transaction.sponsor
         available_us = min(
-            window.get_available_us(slot) for window in self.list_windows(transaction)
+            window.get_available_us(slot) for window in self.list_windows(header, transaction)
         )
         is_over_allowance = transaction.max_cpu_us > available_us
         is_correct = is_over_allowance == (receipt.error_code == "allowance_exceeded")
@@ -214,12 +214,20 @@ class ChainModel:
             report.coverage[f"sponsored receipts: {receipt.outcome}"] += 1
             has_own_debt = self.unpaid_us[None, transaction.sender] > 0
             report.coverage["sponsored receipts of senders with unpaid_us"] += has_own_debt
-        if receipt.outcome != "rejected":
-            window.charge_bill(slot, receipt.cpu_us)
+        is_charged = receipt.outcome != "rejected"
+        allows_overdraft = is_charged and sponsor is not None and header.protocol_version >= 5
+        has_overdraft = allows_overdraft and receipt.resource_us > receipt.cpu_us
+        template = "{}: has_overdraft"
+        report.require_equal(
+            Promise.SPONSORS, receipt.has_overdraft, has_overdraft, template, transaction.id
+        )
+        if is_charged:
+            charged_us = receipt.charged_us
+            window.charge_bill(slot, charged_us)
             if sponsor:
-                self.sponsors.windows[sponsor, transaction.sender].charge_bill(slot, receipt.cpu_us)
+                self.sponsors.windows[sponsor, transaction.sender].charge_bill(slot, charged_us)
             key = get_debt_key(header, transaction)
-            self.unpaid_us[key] = max(0, self.unpaid_us[key] + receipt.resource_us - receipt.cpu_us)
+            self.unpaid_us[key] = max(0, self.unpaid_us[key] + receipt.resource_us - charged_us)
             if window.scaled_usage * WINDOW_SLOTS >= 2**64:
                 report.coverage["charges beyond 64-bit window arithmetic"] += 1
         report.require_equal(

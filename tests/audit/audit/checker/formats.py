@@ -17,6 +17,7 @@ ERROR_CODES = (
     "unauthorized", "account_exists", "unknown_account", "invalid_module", "deployment_too_soon",
     "time_exceeded", "resources_exceeded", "abi_mismatch", "contract_paused",
     "role_limit_exceeded", "stale_epoch_change", "call_not_owed", "stale_account_change",
+    "too_many_keys",
 )  # fmt: skip
 NOT_RUN_ERROR_CODES = ("allowance_exceeded", "abi_mismatch")
 # These can replace any result of an action.
@@ -166,6 +167,7 @@ class Receipt:
     events: list[Event] = field(default_factory=list)
     failed_calls: dict[int, str] = field(default_factory=dict)
     calls: list[CallReceipt] = field(default_factory=list)
+    has_overdraft: bool = False
 
     @property
     def outcome(self) -> str:
@@ -173,7 +175,9 @@ class Receipt:
 
     @property
     def charged_us(self) -> int:
-        return 0 if self.outcome == "rejected" else self.cpu_us
+        if self.outcome == "rejected":
+            return 0
+        return self.resource_us if self.has_overdraft else self.cpu_us
 
 
 @dataclass
@@ -310,7 +314,7 @@ def read_sponsorship(reader: Reader) -> Sponsorship | None:
 
 def read_receipt(reader: Reader) -> Receipt:
     start = reader.offset
-    if (flags := reader.read_integer(1)) > 7:
+    if (flags := reader.read_integer(1)) > 15:
         raise FormatError(f"unknown receipt flags {flags} at offset {start}")
     error_code = read_error_code(reader) if flags & 1 else None
     fuel, cpu_us = reader.read_integer(), reader.read_integer()
@@ -335,6 +339,7 @@ def read_receipt(reader: Reader) -> Receipt:
             receipt.failed_calls[index] = read_error_code(reader)
     if flags & 4:
         receipt.calls = [read_call_receipt(reader) for _ in reader.read_count()]
+    receipt.has_overdraft = bool(flags & 8)
     receipt.size_bytes = reader.offset - start
     return receipt
 

@@ -110,7 +110,7 @@ def check_refusal(
     report, header = model.report, model.headers[-1]
     transaction, refusal = decode_submission(exchange), get_allowance_refusal(exchange)
     subject = f"refusal of {transaction.id} by {exchange.node} at height {header.height}"
-    windows = model.list_windows(transaction)
+    windows = model.list_windows(header, transaction)
     available_us = min(window.get_available_us(header.slot) for window in windows)
     retry_slots = [
         window.find_retry_slot(header.slot, transaction.max_cpu_us) for window in windows

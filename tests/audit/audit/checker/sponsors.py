@@ -2,8 +2,27 @@
 
 from collections import defaultdict
 
-from audit.checker.formats import Reader, Sponsorship, Transaction, read_sponsorship
+from audit.checker.formats import (
+    Header,
+    Reader,
+    Sponsorship,
+    Transaction,
+    read_account_key,
+    read_sponsorship,
+)
 from audit.checker.window import Window
+
+
+def is_covered(protocol_version: int, contract: str | None, transaction: Transaction) -> bool:
+    """Returns whether an offer for `contract` pays for `transaction`, whose arguments are valid."""
+    if contract is None or contract == transaction.contract:
+        return contract is not None
+    if protocol_version < 5 or transaction.contract != "system":
+        return False
+    if transaction.action == "add_key":
+        session = read_account_key(Reader(transaction.args)).session
+        return session is not None and session[0] == contract
+    return transaction.action == "remove_key"
 
 
 class SponsorModel:
@@ -28,6 +47,6 @@ class SponsorModel:
         allowance_us = self.offers[sponsor].player_allowance_us if sponsor in self.offers else 0
         return Window(allowance_us, stored.scaled_usage, stored.last_charged_slot)
 
-    def is_sponsored(self, transaction: Transaction, banned: set[str]) -> bool:
-        contracts = self.list_sponsored_contracts(banned)
-        return contracts.get(transaction.payer) == transaction.contract
+    def is_sponsored(self, header: Header, transaction: Transaction, banned: set[str]) -> bool:
+        contract = self.list_sponsored_contracts(banned).get(transaction.payer)
+        return is_covered(header.protocol_version, contract, transaction)

@@ -11,7 +11,7 @@ from audit.record import PROBE_ACTION, Exchange, Json, Kind
 from audit.recorder.accounts import MAX_CPU_US, ProbeAccounts
 from audit.recorder.binary import Signer
 from audit.recorder.client import RecordingClient
-from audit.recorder.encoding import encode_key, encode_set_keys
+from audit.recorder.encoding import encode_integer, encode_key, encode_name, encode_set_keys
 from audit.recorder.mutable_accounts import MutableAccounts, build_probe_module
 
 STATUS_INTERVAL_SECONDS = 0.1
@@ -201,10 +201,9 @@ class Probes:
         account = self.client.send_request(node, Kind.ACCOUNT, name)
         if account.http_status != 200:
             return
-        args = {
-            "account": name,
-            "allowance_us": int(account.response["cpu"]["used_us"]) + MAX_CPU_US,
-        }
+        # Encoded arguments get no account base, so signing needs no node.
+        allowance_us = int(account.response["cpu"]["used_us"]) + MAX_CPU_US
+        args = encode_name(name) + encode_integer(allowance_us)
         change = self.sign_action("operator", "set_allowance", args, contract="system")
         self.submit_transaction(node, change, WAIT_QUERY)
         for node in self.choose_nodes(random, 2):

@@ -1,7 +1,5 @@
 # A player can leave the resources of one call unpaid with each sponsor
 
-Status: open.
-
 **Found by** a tester of accounts and rights.
 
 **Symptom.** Five sponsored calls and one of the player's own used 19,269 µs of resources, and were billed 7,529 µs.
@@ -30,4 +28,7 @@ draw, which the fourth attempt priced. A contract that declared its resources wo
 does, and exceeding the declaration would pose the same choice. The loss is one call's resources for each player and
 sponsor, because that pair cannot draw again until it has paid.
 
-**Test.** `known_issue_player_that_leaves_a_sponsor_leaves_its_last_call_unpaid` is expected to fail.
+**Fix.** Protocol version 5 takes the third way and shows it in the receipt, as an
+[overdraft](../../../decisions/protocol/sponsor-overdrafts.md). Versions 3 and 4 keep the fault.
+
+**Test.** `sponsor_is_charged_at_once_for_the_resources_beyond_the_bill`.

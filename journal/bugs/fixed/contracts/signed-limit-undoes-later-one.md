@@ -1,8 +1,6 @@
 # A pending allowance or quota from `tx sign` can undo a later one
 
-Status: open.
-
-**Found by** reading. It is what remains of [pending restrictions](../fixed/contracts/pending-pause-or-restriction.md).
+**Found by** reading. It is what remains of [pending restrictions](pending-pause-or-restriction.md).
 
 **Symptom.** A signed `set_allowance` or `set_quota` is delayed, and the operator sets another value meanwhile. If it
 arrives before its expiry, it overwrites that value, also under protocol version 4.
@@ -14,4 +12,7 @@ changes as `stale_account_change`, because all lines are signed before the first
 batch, and `signed_batch_creates_an_account_and_sets_its_limits` now covers it. Predicting the base from earlier lines
 would assume an order of execution that the chain does not promise.
 
-**Test.** `known_issue_signed_allowance_undoes_no_later_change` is expected to fail.
+**Fix.** Under protocol version 5 a change names an [observed slot](../../../decisions/protocol/change-slots.md), which
+does not depend on the account's contents, so `tx sign` attaches it to every change. Version 4 keeps the fault.
+
+**Test.** `signed_allowance_undoes_no_later_change`.
