@@ -436,3 +436,31 @@ class HistoryTest(GameTest):
         self.fixture.abandoned_blocks = [create_block(1, [])]
         self.fixture.abandoned_blocks[0].header.id = "abandoned"
         self.assert_violation("repeats the seed of the abandoned block 1")
+
+    def test_lost_transaction_runs_again(self) -> None:
+        self.fixture.add_play()
+        block = self.fixture.blocks[1]
+        self.fixture.abandoned_blocks = [create_block(1, block.entries)]
+        abandoned = self.fixture.abandoned_blocks[0].header
+        abandoned.id, abandoned.seed = "abandoned", b"other"
+        self.assert_passes()
+        block.header.protocol_version = 5
+        self.assert_violation("ran again")
+
+    def test_refusal_for_an_incarnation_needs_a_recovery(self) -> None:
+        submission = self.fixture.create_submission("alice", "game", "play", b"")
+        self.fixture.add_block()
+        error = {"code": "wrong_incarnation"}
+        self.fixture.add_submission("p0", submission, "refused", error=error)
+        self.assert_violation("names the chain's incarnation 0")
+        self.fixture.blocks[1].header.incarnation = 1
+        self.assert_promise_is_kept()
+
+    def test_block_mixes_incarnations(self) -> None:
+        self.promise = Promise.VALID_BLOCKS
+        self.fixture.add_play()
+        self.fixture.add_block()
+        self.assert_passes()
+        self.fixture.blocks[1].header.incarnation = 1
+        self.assert_violation("the incarnation of")
+        self.assert_violation("block 2: its incarnation is below")

@@ -130,6 +130,9 @@ class ChainModel:
         report.require(
             Promise.VALID_BLOCKS, is_later, "{}: slot or view is not after its parent's", subject
         )
+        is_ascending = header.incarnation >= parent.incarnation
+        template = "{}: its incarnation is below its parent's"
+        report.require(Promise.VALID_BLOCKS, is_ascending, template, subject)
 
         # A new protocol version hashes the same entries differently.
         if header.protocol_version == parent.protocol_version and all(
@@ -171,6 +174,10 @@ class ChainModel:
         is_unexpired = 0 <= transaction.expiry_slot - header.slot <= MAX_LIFETIME_SLOTS
         template = "{} is outside its lifetime in slot {}"
         report.require(Promise.VALID_BLOCKS, is_unexpired, template, transaction.id, header.slot)
+        incarnation, template = transaction.incarnation or 0, "the incarnation of {}"
+        report.require_equal(
+            Promise.VALID_BLOCKS, incarnation, header.incarnation, template, transaction.id
+        )
 
         check_inputs(report, header, transaction.id, receipt)
         check_resources(report, header.protocol_version, transaction, receipt)

@@ -221,6 +221,7 @@ class Header:
     fuel_bucket: int
     commitments: bytes
     state_root: str
+    incarnation: int = 0
 
 
 @dataclass
@@ -365,9 +366,15 @@ def read_epoch_settings(reader: Reader, number: int, *, is_sorted_by_key: bool =
     )
 
 
+def read_incarnation_number(reader: Reader) -> int:
+    number = reader.read_integer(4)
+    reader.read_integer()  # salt
+    return number
+
+
 def read_header(reader: Reader) -> Header:
     start = reader.offset
-    reader.read_version()
+    has_incarnation = reader.read_has_extension()
     protocol_version = reader.read_integer(4)
     epoch, view, _parent_view, height, slot = (reader.read_integer() for _ in range(5))
     return Header(
@@ -383,6 +390,7 @@ def read_header(reader: Reader) -> Header:
         fuel_bucket=reader.read_integer(),
         commitments=reader.read_fixed(3 * 32),
         state_root=reader.read_fixed(32).hex(),
+        incarnation=read_incarnation_number(reader) if has_incarnation else 0,
         id=hash_bytes(b"meterchain/block/v1", reader.get_bytes_since(start)).hex(),
     )
 

@@ -8,6 +8,8 @@ from audit.checker.report import Promise
 from audit.checker.responses import get_transaction_result
 from audit.record import Exchange
 
+FIRST_VERSION_WITH_INCARNATIONS = 5
+
 
 def check_abandoned_branch(
     model: ChainModel, blocks: Iterable[Block], exchanges: list[Exchange]
@@ -24,6 +26,11 @@ def check_abandoned_branch(
         height = model.heights_by_seed.get(header.seed)
         template = "block {} repeats the seed of the abandoned block {}"
         report.require(Promise.DRAWS, height is None, template, height, header.height)
+    # The recorder never signs a lost call again, so an equal id means equal bytes.
+    for transaction_id in abandoned_ids & model.heights_by_id.keys():
+        version = model.headers[model.heights_by_id[transaction_id]].protocol_version
+        is_allowed = version < FIRST_VERSION_WITH_INCARNATIONS
+        report.require(Promise.HISTORY, is_allowed, "the lost {} ran again", transaction_id)
     abandoned_ids -= model.heights_by_id.keys()
     for exchange in exchanges:
         if (result := get_transaction_result(exchange)) and result["id"] in abandoned_ids:

@@ -147,6 +147,8 @@ class TransactionChecker:
             self.check_finality(transaction_id, exchange, subject)
         if error_code == "invalid_signature":
             self.check_key_refusal(exchange, subject)
+        elif error_code == "wrong_incarnation":
+            self.check_incarnation_refusal(exchange, subject)
         elif error_code in ("account_banned", "contract_paused", "not_sponsored"):
             self.check_restriction_refusal(exchange, error_code, subject)
         if status == "pending":
@@ -167,6 +169,13 @@ class TransactionChecker:
         template = "{}, but nothing justifies {} from height {} to {}"
         values = (subject, error_code, heights.start, exchange.height)
         self.report.require(promise, is_justified, template, *values)
+
+    def check_incarnation_refusal(self, exchange: Exchange, subject: str) -> None:
+        incarnation = decode_submission(exchange).incarnation or 0
+        headers = self.model.headers[self.select_heights(exchange)]
+        is_justified = any(header.incarnation != incarnation for header in headers)
+        template = "{}, but it names the chain's incarnation {}"
+        self.report.require(Promise.HISTORY, is_justified, template, subject, incarnation)
 
     def check_key_refusal(self, exchange: Exchange, subject: str) -> None:
         """The recorder's signatures all verify, so only the sender's keys justify the refusal."""
