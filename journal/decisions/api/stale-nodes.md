@@ -1,5 +1,7 @@
 # When a node is stale, and what it then answers
 
+The flags and the monotonic clock were [replaced](node-health.md) in 0.5.0.
+
 ## The problem
 
 A follower that was partitioned for 70 s answered `/health/ready` with 200 at 140 blocks behind (fault C1). Readiness was
