@@ -88,6 +88,17 @@ pub fn read_total_owed_bytes(state: &impl StateReader, debtor: &Name) -> Result<
     Ok(with_name_key(state_key::TOTAL_OWED_BYTES_PREFIX, debtor, read_total)?.unwrap_or(0))
 }
 
+/// Returns the draw limit of `contract`. One from genesis or from before protocol version 5 has none,
+/// until the operator sets it.
+pub fn read_draw_limit(
+    state: &impl StateReader,
+    contract: &Name,
+) -> Result<Option<u64>, LocalFault> {
+    with_name_key(state_key::DRAW_LIMIT_PREFIX, contract, |key| {
+        read_record(state, key)
+    })
+}
+
 /// Returns the height at which the operator cancelled the call `id`, if it did.
 pub fn read_cancellation_height(
     state: &impl StateReader,

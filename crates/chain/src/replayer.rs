@@ -199,9 +199,7 @@ impl BlockReplayer {
             costs.push(attempt.cost);
             let Ok(output) = attempt.result else {
                 // This run can be why the view was lost, and its sender pays nothing for it.
-                if let Some(meter) = &self.block.shared.chain.replay_meter
-                    && attempt.cost.waited_ns > 0
-                {
+                if let Some(meter) = &self.block.shared.chain.replay_meter {
                     (meter.observer).record_runs(&entries[index..=index], &[attempt.cost]);
                 }
                 return Ok(false);

@@ -1,4 +1,4 @@
-//! The commands for roles, bans, pauses and sponsorships, which need protocol version 2.
+//! The commands for roles, bans, pauses, draw limits and sponsorships.
 
 use anyhow::ensure;
 use meterchain_types::{Name, Role, Rules, Sponsorship, SystemAction};
@@ -43,6 +43,16 @@ pub enum PauseCommand {
     Pause(DelegatedTarget),
     /// Ends a pause; the operator or an account with the right signs
     Resume(DelegatedTarget),
+    /// Sets how much fuel a contract can reserve for a draw; the operator signs
+    ///
+    /// A new contract has 16000000. No producer ends a draw because it is slow, so a higher limit lets the
+    /// contract delay a block by up to a second for each such amount.
+    SetDrawLimit {
+        #[command(flatten)]
+        target: Target,
+        /// The most fuel
+        fuel: u64,
+    },
 }
 
 #[derive(clap::Args)]
@@ -175,13 +185,23 @@ impl AccountRightsCommand {
 
 impl PauseCommand {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let (Self::Pause(options) | Self::Resume(options)) = &self;
-        let action = SystemAction::SetPaused {
-            contract: options.target.name,
-            is_paused: matches!(self, Self::Pause(_)),
+        let (target, sender, action) = match &self {
+            Self::Pause(options) | Self::Resume(options) => {
+                let action = SystemAction::SetPaused {
+                    contract: options.target.name,
+                    is_paused: matches!(self, Self::Pause(_)),
+                };
+                (&options.target, options.sender, action)
+            }
+            Self::SetDrawLimit { target, fuel } => {
+                let (contract, fuel) = (target.name, *fuel);
+                (
+                    target,
+                    Name::OPERATOR,
+                    SystemAction::SetDrawLimit { contract, fuel },
+                )
+            }
         };
-        (options.target)
-            .send_action(options.sender, action, output)
-            .await
+        target.send_action(sender, action, output).await
     }
 }

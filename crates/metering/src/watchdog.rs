@@ -39,8 +39,6 @@ pub struct RunCost {
     pub elapsed_ns: u64,
     /// The estimated time to hash and to store the run's writes.
     pub deferred_ns: u64,
-    /// The part of `elapsed_ns` in which the run waited for the disk.
-    pub waited_ns: u64,
     /// The disk reads that a run with a [`AbandonReason::PageMiss`] has started.
     pub started_read_count: u64,
     /// Whether the run has drawn. A dry run's draws do not count.
@@ -83,8 +81,6 @@ pub struct Watchdog<'a> {
     leader: Option<(RunKind, &'a dyn Fn() -> bool)>,
     /// The clock, and its reading at the start.
     stopwatch: Option<(&'a dyn CpuClock, u64)>,
-    /// [`CpuClock::waited_ns`] at the start.
-    start_waited_ns: u64,
     draw_stopwatch: Option<DrawStopwatch>,
     limit: Option<TimeLimit>,
     cost: RunCost,
@@ -98,7 +94,6 @@ impl<'a> Watchdog<'a> {
             is_cancelled,
             leader: None,
             stopwatch: None,
-            start_waited_ns: 0,
             draw_stopwatch: None,
             limit: None,
             cost: RunCost::default(),
@@ -109,7 +104,6 @@ impl<'a> Watchdog<'a> {
     /// Starts measuring the run, without limiting it.
     pub fn start_stopwatch(&mut self, clock: &'a dyn CpuClock) {
         self.stopwatch = Some((clock, clock.work_ns()));
-        self.start_waited_ns = clock.waited_ns();
     }
 
     /// Starts measuring the run, and limits it to `trial` and to the longest valid run.
@@ -153,10 +147,8 @@ impl<'a> Watchdog<'a> {
             let exempt_ns = draw.start_ns.saturating_add(draw.longest_wait_ns);
             draw.end_ns.unwrap_or(elapsed_ns).saturating_sub(exempt_ns)
         });
-        let waited_ns = self.stopwatch.map_or(0, |(clock, _)| clock.waited_ns());
         RunCost {
             elapsed_ns,
-            waited_ns: waited_ns.saturating_sub(self.start_waited_ns),
             draw_ns,
             ..self.cost
         }

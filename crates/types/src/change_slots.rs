@@ -35,6 +35,7 @@ enum Setting {
     Sponsorship,
     Deployment,
     Pause,
+    DrawLimit,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -162,6 +163,7 @@ fn get_setting(action: &SystemAction) -> Option<Setting> {
         SystemAction::SetSponsorship { .. } => Some(Setting::Sponsorship),
         SystemAction::Deploy { .. } => Some(Setting::Deployment),
         SystemAction::SetPaused { .. } => Some(Setting::Pause),
+        SystemAction::SetDrawLimit { .. } => Some(Setting::DrawLimit),
         _ => None,
     }
 }

@@ -150,6 +150,9 @@ pub enum ErrorCode {
     StaleAccountChange,
     /// The account would have more than 32 keys. It needs protocol version 5.
     TooManyKeys,
+    /// The reservation for a draw, or the modules of the calls after it, exceed the contract's draw
+    /// limit. It needs protocol version 5.
+    DrawLimitExceeded,
 }
 
 impl ErrorCode {

@@ -33,6 +33,8 @@ pub const ACCOUNT_REVISION_PREFIX: u8 = 12;
 pub const TOTAL_OWED_BYTES_PREFIX: u8 = 13;
 /// The first byte of [`change_slots`] keys.
 pub const CHANGE_SLOTS_PREFIX: u8 = 14;
+/// The first byte of [`draw_limit`] keys.
+pub const DRAW_LIMIT_PREFIX: u8 = 15;
 
 /// Calls `visit` with the key that consists of `prefix` and `name`, without allocating.
 pub fn with_name_key<T>(prefix: u8, name: &Name, visit: impl FnOnce(&[u8]) -> T) -> T {
@@ -117,4 +119,9 @@ pub fn change_slots(name: &Name) -> Bytes {
 /// The key of the sum of the [`owed_bytes`] of `debtor`, a positive Borsh `u64`.
 pub fn total_owed_bytes(debtor: &Name) -> Bytes {
     with_name_key(TOTAL_OWED_BYTES_PREFIX, debtor, Bytes::copy_from_slice)
+}
+
+/// The key of the most fuel that `contract` can reserve for a draw, a Borsh `u64`.
+pub fn draw_limit(contract: &Name) -> Bytes {
+    with_name_key(DRAW_LIMIT_PREFIX, contract, Bytes::copy_from_slice)
 }

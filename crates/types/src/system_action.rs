@@ -150,6 +150,14 @@ pub enum SystemAction {
         /// The call.
         id: CallId,
     },
+    /// The operator sets a contract's draw limit, also before its deployment. It needs protocol version 5.
+    SetDrawLimit {
+        /// The contract.
+        contract: Name,
+        /// The most fuel that it can reserve for a draw.
+        #[serde(with = "decimal")]
+        fuel: u64,
+    },
 }
 
 impl SystemAction {

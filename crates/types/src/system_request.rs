@@ -113,6 +113,9 @@ impl SystemAction {
             | Self::SetPaused {
                 contract: account, ..
             }
+            | Self::SetDrawLimit {
+                contract: account, ..
+            }
             | Self::SetBanned { account, .. } => Some(*account),
             Self::AddKey { .. }
             | Self::RemoveKey { .. }

@@ -3,6 +3,8 @@
 //! A callee that could fail the transaction could cancel a loss. These calls therefore run after the
 //! action has returned, within its reservation, and a failure drops only the call's own effects.
 
+use std::collections::BTreeSet;
+
 use meterchain_types::{CallReceipt, DeferredCall, ErrorCode, FailedCall, Hash, Name};
 
 use crate::frame::Frame;
@@ -19,7 +21,47 @@ pub(crate) struct QueuedCall {
     args: Vec<u8>,
 }
 
+/// The modules that the calls after a draw have entered, and the bytes that they can still enter.
+pub(crate) struct ModuleBudget {
+    code_hashes: BTreeSet<Hash>,
+    /// `None` once a module did not fit, so that no further one is read to learn its size.
+    remaining_bytes: Option<usize>,
+}
+
+impl ModuleBudget {
+    pub fn new(byte_count: usize) -> Self {
+        Self {
+            code_hashes: BTreeSet::new(),
+            remaining_bytes: Some(byte_count),
+        }
+    }
+}
+
 impl Session<'_> {
+    /// Fails if a call after a draw can enter no further module, and has not entered `code_hash`.
+    pub fn check_module_budget(&self, code_hash: &Hash) -> Result<(), ErrorCode> {
+        match &self.module_budget {
+            Some(budget)
+                if budget.remaining_bytes.is_none() && !budget.code_hashes.contains(code_hash) =>
+            {
+                Err(ErrorCode::DrawLimitExceeded)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Counts a module of `byte_count` bytes before a call after a draw loads it.
+    pub fn count_module(&mut self, code_hash: Hash, byte_count: usize) -> Result<(), ErrorCode> {
+        if let Some(budget) = &mut self.module_budget
+            && !budget.code_hashes.contains(&code_hash)
+        {
+            budget.remaining_bytes =
+                (budget.remaining_bytes).and_then(|bytes| bytes.checked_sub(byte_count));
+            (budget.code_hashes).extend(budget.remaining_bytes.map(|_| code_hash));
+        }
+        self.check_module_budget(&code_hash)
+    }
+
     /// Adds a call that runs once the action has returned.
     pub fn queue_call(&mut self, contract: &[u8], action: &[u8], args: &[u8]) -> Result<(), Halt> {
         let contract = Name::from_bytes(contract).map_err(|_| ErrorCode::UnknownContract);

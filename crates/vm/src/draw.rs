@@ -6,6 +6,7 @@
 
 use meterchain_types::ErrorCode;
 
+use crate::deferred_call::ModuleBudget;
 use crate::limits::{MAX_INPUTS, MAX_TOTAL_EVENT_BYTES};
 use crate::session::Session;
 use crate::{Halt, to_usize};
@@ -56,11 +57,29 @@ impl Session<'_> {
         if self.has_used_half_of_memory {
             return Err(ErrorCode::ReservationExceeded.into());
         }
+        self.apply_draw_limit()?;
         self.reserve_fuel(self.requested_fuel, page_count)?;
         (self.first_event_index, self.event_bytes) = (self.events.len(), 0);
         self.remaining_input_count = MAX_INPUTS;
         // Otherwise a callee could make every call after the draw pay for a cold instance.
         self.recent_callees.clear();
+        Ok(())
+    }
+
+    /// Refuses a reservation above the contract's draw limit. Only a run that outgrows its
+    /// reservation can then reach that limit.
+    fn apply_draw_limit(&mut self) -> Result<(), Halt> {
+        let Some(limits) = self.call.rules.engine.draw_limits else {
+            return Ok(());
+        };
+        let Some(max_fuel) = self.host.read_draw_limit()? else {
+            return Ok(());
+        };
+        if self.requested_fuel > max_fuel {
+            return Err(ErrorCode::DrawLimitExceeded.into());
+        }
+        self.limit_fuel(max_fuel.saturating_add(self.prices.grow_memory.compute_fuel(1)));
+        self.module_budget = Some(ModuleBudget::new(limits.module_bytes));
         Ok(())
     }
 

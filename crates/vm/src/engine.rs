@@ -178,11 +178,13 @@ impl Engine {
         name: &Name,
     ) -> Result<LoadedContract, Halt> {
         let code_hash = (session.host.find_code_hash(name)?).ok_or(ErrorCode::UnknownContract)?;
+        session.check_module_budget(&code_hash)?;
         let key = CodeKey::new(session.call.rules, code_hash);
         let cached = LoadedContract::take_idle(self.cache.id, &key, false)
             .or_else(|| self.cache.find_contract(&key).map(LoadedContract::new));
         let loaded = match cached {
             Some(loaded) => {
+                session.count_module(code_hash, loaded.contract.module.size.byte_count)?;
                 let loaded = self.select_shared_code(session, loaded)?;
                 let module = &loaded.contract.module;
                 session
@@ -258,6 +260,7 @@ impl Engine {
         let was_paused = session.set_meter_paused(true);
         let mut load_contract = || {
             let code = session.host.load_code(name, &code_hash)?;
+            session.count_module(code_hash, code.len())?;
             let load_ns = match *self.compiler {
                 // What a reproducible engine has cached must not decide an outcome.
                 Compiler::Inline(_) => 0,

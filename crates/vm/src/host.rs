@@ -163,6 +163,10 @@ pub trait Host {
     /// `total_fuel` is the fuel used plus the amount that the contract reserves.
     fn check_reservation(&mut self, total_fuel: u64) -> Result<(), Halt>;
 
+    /// Returns the draw limit of the transaction's contract, if it has one. Precedes a first draw
+    /// under rules that have draw limits.
+    fn read_draw_limit(&mut self) -> Result<Option<u64>, Halt>;
+
     /// Adds `fuel` to the reservation, for the first page that the action adds after a draw.
     fn extend_reservation(&mut self, fuel: u64);
 

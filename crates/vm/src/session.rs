@@ -7,7 +7,7 @@ use meterchain_types::{
 };
 
 use crate::counter::{Counter, STACK_OVERFLOW_BIT};
-use crate::deferred_call::QueuedCall;
+use crate::deferred_call::{ModuleBudget, QueuedCall};
 use crate::fuel::CHECKPOINT_INTERVAL;
 use crate::limits::{MAX_INPUTS, WARM_CONTRACT_COUNT};
 use crate::{Call, Engine, Execution, Halt, Host, LogEntry, to_fault, to_usize};
@@ -45,8 +45,10 @@ pub(crate) struct Session<'a> {
     pub deferred_calls: Vec<QueuedCall>,
     pub call_receipts: Vec<CallReceipt>,
     pub failed_calls: Vec<FailedCall>,
-    /// The total fuel above which a deferred call fails.
+    /// The total fuel above which the rest of the action, or a deferred call, fails.
     pub fuel_limit: u64,
+    /// Present from the first draw of a contract with a draw limit.
+    pub module_budget: Option<ModuleBudget>,
     pub remaining_input_count: usize,
     /// The inputs that other contracts than the top-level one have read.
     pub callee_input_count: usize,
@@ -82,6 +84,7 @@ impl<'a> Session<'a> {
             call_receipts: Vec::new(),
             failed_calls: Vec::new(),
             fuel_limit: u64::MAX,
+            module_budget: None,
             is_meter_paused: false,
             remaining_input_count: MAX_INPUTS,
             callee_input_count: 0,
@@ -207,9 +210,8 @@ impl<'a> Session<'a> {
         Ok((previous_pages, self.get_counter()?))
     }
 
-    /// Lets the deferred calls use at most `fuel` more. A callee can be the player's, and must not
-    /// be able to outlast the producer's real-time stop.
-    fn limit_fuel(&mut self, fuel: u64) {
+    /// Lets the rest of the transaction use at most `fuel` more.
+    pub fn limit_fuel(&mut self, fuel: u64) {
         self.fuel_limit = self.fuel_limit.min(self.fuel.saturating_add(fuel));
         self.checkpoint_fuel = self.checkpoint_fuel.min(self.fuel_limit);
     }

@@ -261,6 +261,10 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
         Ok(self.meter.check_reservation(total_fuel)?)
     }
 
+    fn read_draw_limit(&mut self) -> Result<Option<u64>, Halt> {
+        Ok(records::read_draw_limit(self.state, &self.contract)?)
+    }
+
     fn extend_reservation(&mut self, fuel: u64) {
         self.meter.extend_reservation(fuel);
     }

@@ -198,7 +198,9 @@ impl<S: InputSource> Meter<S> {
             is_reserved: self.is_reserved,
             protects_draw,
             time_stop: match (&self.stop_guard, kind) {
-                (Some(guard), CheckpointKind::Interval) => {
+                (Some(guard), CheckpointKind::Interval)
+                    if !(protects_draw && guard.protects_draws) =>
+                {
                     guard.classify_checkpoint(fuel, self.reserved_fuel, self.get_cold_key_count())
                 }
                 _ => TimeStop::Forbidden,

@@ -383,7 +383,7 @@ fn run_action<S: InputSource>(
         collects_logs: false,
     };
     let is_system = transaction.contract == Name::SYSTEM;
-    let time_rules = (environment.rules.engine.time.as_ref())
+    let stop_guard = StopGuard::new(&environment.rules.engine)
         .filter(|_| is_interruptible(environment.rules, transaction));
     let meter = Meter::start(
         source,
@@ -392,7 +392,7 @@ fn run_action<S: InputSource>(
         (environment.rules.resources.as_ref())
             .map(|rules| ResourceCounter::new(rules, transaction)),
         unpaid_us,
-        time_rules.map(StopGuard::new),
+        stop_guard,
     );
     let mut host = TransactionHost {
         environment,

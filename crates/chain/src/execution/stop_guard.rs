@@ -4,22 +4,26 @@
 //! and it is no wherever a run cannot have been slow enough to cost a slot.
 
 use meterchain_metering::TimeStop;
-use meterchain_types::{ErrorCode, TimeRules};
+use meterchain_types::{EngineRules, ErrorCode, TimeRules};
 
 pub(super) struct StopGuard {
     rules: &'static TimeRules,
+    /// Whether no stop is valid within the reservation of an action that has drawn.
+    pub protects_draws: bool,
     has_large_memory: bool,
     /// A callee of a deferred call can be the player's, so no stop may depend on it.
     is_in_deferred_calls: bool,
 }
 
 impl StopGuard {
-    pub fn new(rules: &'static TimeRules) -> Self {
-        Self {
-            rules,
+    /// Returns `None` if no run can end as `time_exceeded` under `rules`.
+    pub fn new(rules: &'static EngineRules) -> Option<Self> {
+        Some(Self {
+            rules: rules.time.as_ref()?,
+            protects_draws: rules.draw_limits.is_some(),
             has_large_memory: false,
             is_in_deferred_calls: false,
-        }
+        })
     }
 
     pub fn record_memory_size(&mut self, page_count: u64) {

@@ -15,7 +15,7 @@ use meterchain_vm::{Execution, Halt, Host, validate_module};
 use super::host::TransactionHost;
 use crate::records::{
     compute_code_bytes, read_account, read_account_revision, read_change_slots, read_contract,
-    read_epoch,
+    read_draw_limit, read_epoch,
 };
 use crate::{InvalidKeys, validate_keys};
 
@@ -344,6 +344,9 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
                 Ok(execution.result.map(drop)?)
             }
             SystemAction::CancelCall { id } => self.host.cancel_call(&id),
+            SystemAction::SetDrawLimit { contract, fuel } => {
+                Ok((self.host.state).write_record(&state_key::draw_limit(&contract), &fuel)?)
+            }
         }
     }
 
@@ -453,6 +456,13 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
             ErrorCode::DeploymentTooSoon,
         )?;
         record.latest_deployment_slot = slot;
+        if let Some(limits) = rules.engine.draw_limits
+            && record.versions.is_empty()
+            && read_draw_limit(self.host.state, &self.sender)?.is_none()
+        {
+            let key = state_key::draw_limit(&self.sender);
+            self.host.state.write_record(&key, &limits.default_fuel)?;
+        }
         // A module is never removed: old receipts need its ABI, and contracts can share it.
         if record
             .versions

@@ -87,15 +87,15 @@ fn slow_dry_runs_delay_a_replay_by_little_more_than_its_disk_reads() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a start compiles only 1,024 contracts")]
-fn known_issue_start_leaves_a_contract_of_a_large_chain_uncompiled() {
-    let chain = TestChain::with_genesis(|genesis| add_empty_contracts(genesis, 1_024));
+fn start_compiles_at_most_1_024_contracts_and_any_other_still_replays_a_draw() {
+    use meterchain_testkit::Step::{Draw, Loop, Reserve};
+    let mut chain = TestChain::with_genesis(|genesis| add_empty_contracts(genesis, 1_024));
+    let script = [Reserve(60_000_000), Draw(1), Loop(5_000_000)];
+    let block = crate::support::build_script_block(&chain, &script, 200_000);
     let engine = Engine::default();
-    (chain.chain.with_engine(engine.clone()))
-        .prepare_contracts(&chain.head)
-        .unwrap();
-    assert!(
-        engine.is_compiled(Rules::LATEST, &Hash::of_bytes(&compile_probe())),
-        "known issue: a start compiles only 1,024 contracts"
-    );
+    chain.chain = chain.chain.with_engine(engine.clone());
+    chain.chain.prepare_contracts(&chain.head).unwrap();
+    assert!(!engine.is_compiled(Rules::LATEST, &Hash::of_bytes(&compile_probe())));
+    assert_eq!(block.entries[0].receipt.error_code, None);
+    chain.apply_block(&block).unwrap();
 }

@@ -7,6 +7,7 @@ mod billing;
 mod builder;
 mod change_slots;
 mod cold_state;
+mod contract_draw_limit;
 mod deferred_calls;
 mod deployment_limits;
 mod draw_limits;

@@ -351,26 +351,6 @@ fn known_issue_long_keys_raise_the_charge_for_their_prefix() {
     );
 }
 
-#[test]
-#[should_panic(expected = "known issue: a leader does not count its voters' disk reads")]
-fn known_issue_light_run_reads_any_number_of_keys_that_its_leader_has_cached() {
-    let chain = create_scatter_chain(Parameters::for_capacity(6_000));
-    let calls = [chain.sign_transaction(create_scatter_call(&chain, (3_000, 0, 0), 100_000))];
-    let trial = meterchain_chain::TrialLimit {
-        elapsed_us: 2_000,
-        ..meterchain_chain::TrialLimit::NONE
-    };
-    let mut builder = chain.start_block();
-    let report = builder.execute_batch(&calls, trial, |_| false).unwrap();
-    assert!(
-        report
-            .entries
-            .iter()
-            .all(|entry| entry.receipt.cold_key_count < 3_000),
-        "known issue: a leader does not count its voters' disk reads"
-    );
-}
-
 /// Returns a deployment whose `max_cpu_us` covers its bytes, but not its compilation.
 fn create_underpaid_deployment(chain: &TestChain) -> Transaction {
     let code = wat::parse_str(format!("(memory 1) {}", "(func)".repeat(2_000))).unwrap();

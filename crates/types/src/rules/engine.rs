@@ -188,6 +188,20 @@ impl TimeRules {
     };
 }
 
+/// The limits on the work after a draw, which no producer may end because of its duration.
+///
+/// Only the reservation is known before the draw. A limit on keys or on memory could be reached by
+/// one outcome and not by another, so the limit on fuel is low enough for any use of that fuel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DrawLimits {
+    /// The *draw limit* that a contract gets at its first deployment: the most fuel that it can
+    /// reserve for a draw, and use after it.
+    pub default_fuel: u64,
+    /// The size of the distinct modules that the calls after a draw of a contract with a draw limit
+    /// can enter. Loading them takes no fuel.
+    pub module_bytes: usize,
+}
+
 /// Everything about contracts that differs between protocol versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EngineRules {
@@ -203,6 +217,8 @@ pub struct EngineRules {
     pub detects_memory_stack_overflow: bool,
     /// `None` if a slow call can only be left out of the block.
     pub time: Option<TimeRules>,
+    /// `None` if only `max_cpu_us` limits the work after a draw, and any of it can be `time_exceeded`.
+    pub draw_limits: Option<DrawLimits>,
 }
 
 impl EngineRules {
@@ -213,6 +229,7 @@ impl EngineRules {
         max_events: 64,
         detects_memory_stack_overflow: false,
         time: None,
+        draw_limits: None,
     };
 
     pub(super) const V2: Self = Self {
@@ -235,10 +252,19 @@ impl EngineRules {
             },
             ordinary_cold_key_count: 512,
         }),
+        draw_limits: None,
     };
 
     pub(super) const V3: Self = Self {
         time: Some(TimeRules::UNPROTECTED),
         ..Self::V2
+    };
+
+    pub(super) const V5: Self = Self {
+        draw_limits: Some(DrawLimits {
+            default_fuel: 16_000_000,
+            module_bytes: 640 << 10,
+        }),
+        ..Self::V3
     };
 }

@@ -7,7 +7,7 @@ mod engine;
 pub use self::billing::{OwedCallLimits, ResourceRules, TieredPrice};
 pub use self::commitment::Commitment;
 pub use self::engine::{
-    EngineRules, FuelCost, FuelSchedule, InstructionPrices, ProtectedFuel, TimeRules,
+    DrawLimits, EngineRules, FuelCost, FuelSchedule, InstructionPrices, ProtectedFuel, TimeRules,
 };
 use crate::{Incarnation, LocalFault};
 
@@ -164,6 +164,8 @@ impl Rules {
     /// Protocol version 5.
     pub const V5: &'static Self = &Self {
         version: 5,
+        engine: EngineRules::V5,
+        system_action_count: 17,
         has_incarnations: true,
         has_ordered_times: true,
         has_idempotency_keys: true,

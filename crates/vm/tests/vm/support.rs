@@ -331,6 +331,10 @@ impl Host for TestHost {
         }
     }
 
+    fn read_draw_limit(&mut self) -> Result<Option<u64>, Halt> {
+        Ok(None)
+    }
+
     fn extend_reservation(&mut self, _: u64) {}
 
     fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Halt> {

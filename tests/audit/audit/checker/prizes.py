@@ -67,8 +67,9 @@ class PrizeModel:
     def apply_draw(self, header: Header, transaction: Transaction, receipt: Receipt) -> None:
         report, version = self.report, header.protocol_version
         if receipt.draws and version >= 2:
-            # Only the producer can end a run that has drawn.
-            is_kept = receipt.error_code in (None, "time_exceeded")
+            # Before version 5, the producer can end a run that has drawn.
+            is_ended = version < 5 and receipt.error_code == "time_exceeded"
+            is_kept = receipt.error_code is None or is_ended
             report.coverage["draws that a producer ended"] += receipt.error_code is not None
             template = "the draw of {} is cancelled as {}"
             report.require(Promise.DRAWS, is_kept, template, transaction.id, receipt.error_code)

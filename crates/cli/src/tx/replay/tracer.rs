@@ -176,6 +176,10 @@ impl Host for TracingHost<'_> {
         self.host.check_reservation(total_fuel)
     }
 
+    fn read_draw_limit(&mut self) -> Result<Option<u64>, Halt> {
+        self.host.read_draw_limit()
+    }
+
     fn extend_reservation(&mut self, fuel: u64) {
         self.host.extend_reservation(fuel);
     }
