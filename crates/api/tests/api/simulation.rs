@@ -1,6 +1,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use meterchain_platform::{SystemClock, WallClock};
 use meterchain_types::{Hash, MAX_TRANSACTION_BYTES, SignedTransaction, SystemAction};
 use serde_json::{Value, json};
 
@@ -113,5 +114,19 @@ fn light_simulation_overtakes_heavy_ones_under_any_sender_names() {
             assert_eq!(task.await.unwrap()["outcome"], "executed");
         }
         assert!(overtaking_count > HEAVY_COUNT / 2, "{overtaking_count}");
+    });
+}
+
+#[test]
+fn time_follows_the_clock_up_to_seconds_after_the_final_block() {
+    run_test(async |mut server| {
+        let block_time_us = server.finalize_block(&[]).block.header.slot * 500_000;
+        let earliest_us = (SystemClock.now_us()).clamp(block_time_us, block_time_us + 2_000_000);
+        let body = json!({ "sender": "player0", "contract": "arcade", "action": "roll" });
+        let (_, simulation) = send_request(server.build_post("/v1/simulate", body)).await;
+        let time_us = simulation["inputs"][0]["value"].as_u64().unwrap();
+        let expected_us = earliest_us..block_time_us + 3_600_000_000;
+        assert!(expected_us.contains(&time_us), "{simulation}");
+        assert_eq!(simulation["slot"], time_us / 500_000 + 1);
     });
 }

@@ -129,12 +129,11 @@ struct SimulationTime(u64);
 
 impl SimulationTime {
     /// Returns the time at which a leader would run a call now. The block time and the age of the
-    /// head bound it, so that a node with a wrong clock is off by little.
+    /// head bound it, so that a clock that is far ahead matters little.
     fn estimate(context: &Context, head: &FinalHead) -> Self {
         let Freshness { slot, age_ms, .. } = head.get_freshness();
-        let earliest_us = slot * SLOT_DURATION_US + age_ms * 1_000;
-        let now_us = context.services.clocks.wall.now_us();
-        Self(now_us.clamp(earliest_us, earliest_us + MAX_FINALITY_DELAY_US))
+        let latest_us = slot * SLOT_DURATION_US + age_ms * 1_000 + MAX_FINALITY_DELAY_US;
+        Self(context.services.clocks.wall.now_us().min(latest_us))
     }
 }
 
