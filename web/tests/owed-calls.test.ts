@@ -46,7 +46,8 @@ beforeAll(async () => {
 
 beforeAll(async () => {
   client = new Client(devnet.urls, { retryTimeoutMs: 60_000 });
-  await Promise.all([deployEchoContract(devnet), deploySource(devnet, "arcade", PAYING_GAME_SOURCE)]);
+  const topics = ["jackpot", "boss_defeated", "legendary_found"].map((event) => `topic:${event}.player`);
+  await Promise.all([deployEchoContract(devnet), deploySource(devnet, "arcade", PAYING_GAME_SOURCE, topics)]);
   browser = await launchBrowser();
   return () => browser.close();
 });

@@ -52,6 +52,7 @@ pub enum Error {
     ChestAlreadyBought = 4,
     NoChest = 5,
     UnknownPlayer = 6,
+    CoinsAlreadyClaimed = 7,
 }
 
 #[derive(Data, Default, Debug, PartialEq)]
@@ -137,6 +138,17 @@ pub fn roll() -> u32 {
 pub fn transfer(to: Name, amount: u64) -> Result<(), Error> {
     withdraw_coins(&get_direct_sender(), amount)?;
     BALANCES.update_or_else(&to, || create_first_row(&to), |balance| *balance += amount);
+    Ok(())
+}
+
+/// Gives the price of one chest to a sender that has never had a balance.
+#[action]
+pub fn claim_coins() -> Result<(), Error> {
+    let sender = get_sender();
+    if BALANCES.get(&sender).is_some() {
+        return Err(Error::CoinsAlreadyClaimed);
+    }
+    BALANCES.set(&sender, &CHEST_PRICE);
     Ok(())
 }
 

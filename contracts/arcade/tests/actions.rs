@@ -226,3 +226,12 @@ fn chest_is_bought_and_opened_once() {
             .has_error(Error::NoChest)
     );
 }
+
+#[test]
+fn new_player_claims_the_price_of_one_chest() {
+    let mut chain = TestChain::new();
+    chain.send_call("guest", claim_coins::call()).unwrap();
+    chain.send_call("guest", buy_chest::call()).unwrap();
+    let receipt = chain.send_call("guest", claim_coins::call());
+    assert!(receipt.has_error(Error::CoinsAlreadyClaimed));
+}

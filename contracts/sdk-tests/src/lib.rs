@@ -2,7 +2,9 @@
 
 #![no_std]
 
+pub mod aliasing;
 pub mod debugging;
+pub mod model;
 pub mod storage;
 mod tickets;
 

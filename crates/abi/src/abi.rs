@@ -2,15 +2,17 @@
 
 use std::collections::BTreeSet;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::{Map, Value};
 use wasmparser::{Parser, Payload};
 
 use crate::decode::{Decoder, collect_json};
 use crate::encode::{encode_fields, encode_value};
 use crate::schema::{validate_fields, validate_identifiers};
+use crate::table_details::{TABLES_SECTION_NAME, TableDetails};
 use crate::topics::{TOPICS_SECTION_NAME, Topics};
-use crate::{AbiError, Action, ErrorName, Event, Table};
+use crate::{AbiError, Action, ErrorName, Event, Index, Table};
 
 /// The WebAssembly custom section that holds the ABI.
 pub const ABI_SECTION_NAME: &str = "meterchain.abi";
@@ -37,30 +39,58 @@ struct Document {
 ///
 /// The `write_*` methods append JSON text to `output` and leave it unchanged on failure.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-#[serde(transparent)]
-pub struct Abi(Document, #[serde(skip)] Result<Topics, AbiError>);
+pub struct Abi {
+    #[serde(flatten)]
+    document: Document,
+    /// Empty if `table_details_error` is set.
+    #[serde(flatten)]
+    table_details: TableDetails,
+    #[serde(skip)]
+    table_details_error: Option<AbiError>,
+    #[serde(skip)]
+    topics: Result<Topics, AbiError>,
+}
 
 impl<'de> Deserialize<'de> for Abi {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::merge_fragments(vec![Document::deserialize(deserializer)?])
-            .map_err(serde::de::Error::custom)
+        Self::merge_objects(vec![Map::deserialize(deserializer)?]).map_err(serde::de::Error::custom)
     }
 }
 
+/// Parses concatenated JSON documents.
+fn parse_fragments<T: DeserializeOwned>(json: &[u8]) -> Result<Vec<T>, AbiError> {
+    let fragments = serde_json::Deserializer::from_slice(json).into_iter();
+    fragments.collect::<Result<_, _>>().map_err(convert_error)
+}
+
+fn convert_error(error: serde_json::Error) -> AbiError {
+    AbiError::InvalidAbi(error.to_string())
+}
+
 impl Abi {
-    /// Parses one JSON document, or several concatenated ones, whose declarations are merged.
+    /// Parses one JSON document, or several concatenated ones, whose declarations are merged. Like
+    /// the serialized form, a document may have the members of the section `meterchain.tables`.
     pub fn from_json(json: impl AsRef<[u8]>) -> Result<Self, AbiError> {
-        let fragments = serde_json::Deserializer::from_slice(json.as_ref())
-            .into_iter()
-            .collect::<Result<_, _>>()
-            .map_err(|error| AbiError::InvalidAbi(error.to_string()))?;
-        Self::merge_fragments(fragments)
+        Self::merge_objects(parse_fragments(json.as_ref())?)
     }
 
-    /// Reads the ABI from the custom sections of a WebAssembly module. Invalid topics do not make
-    /// it invalid, because block validity depends on this result: see [`Self::check_topics`].
+    fn merge_objects(objects: Vec<Map<String, Value>>) -> Result<Self, AbiError> {
+        let (mut documents, mut details) = (Vec::new(), Vec::new());
+        for mut object in objects {
+            let members = (TableDetails::SERIALIZED_MEMBERS.iter())
+                .filter_map(|name| object.remove_entry(*name));
+            details.push(serde_json::from_value(members.collect()).map_err(convert_error)?);
+            documents.push(serde_json::from_value(object.into()).map_err(convert_error)?);
+        }
+        let mut abi = Self::merge_fragments(documents)?;
+        abi.table_details = TableDetails::apply_fragments(details, &mut abi.document.tables)?;
+        Ok(abi)
+    }
+
+    /// Reads the ABI from the custom sections of a WebAssembly module. Only [`ABI_SECTION_NAME`] can
+    /// make it invalid, because block validity depends on this result: see [`Self::check_sections`].
     pub fn from_wasm(code: &[u8]) -> Result<Self, AbiError> {
-        let (mut json, mut topics_json) = (Vec::new(), Vec::new());
+        let (mut json, mut topics_json, mut tables_json) = (Vec::new(), Vec::new(), Vec::new());
         for payload in Parser::new(0).parse_all(code) {
             let payload = payload.map_err(|error| {
                 AbiError::InvalidAbi(format!("not a WebAssembly module: {error}"))
@@ -69,6 +99,7 @@ impl Abi {
                 match section.name() {
                     ABI_SECTION_NAME => json.extend_from_slice(section.data()),
                     TOPICS_SECTION_NAME => topics_json.extend_from_slice(section.data()),
+                    TABLES_SECTION_NAME => tables_json.extend_from_slice(section.data()),
                     _ => {}
                 }
             }
@@ -76,8 +107,14 @@ impl Abi {
         if json.is_empty() {
             return Err(AbiError::MissingSection);
         }
-        let mut abi = Self::from_json(json)?;
-        abi.1 = Topics::parse(&topics_json, abi.events());
+        let mut abi = Self::merge_fragments(parse_fragments(&json)?)?;
+        abi.topics = Topics::parse(&topics_json, abi.events());
+        match parse_fragments(&tables_json)
+            .and_then(|details| TableDetails::apply_fragments(details, &mut abi.document.tables))
+        {
+            Ok(details) => abi.table_details = details,
+            Err(error) => abi.table_details_error = Some(error),
+        }
         Ok(abi)
     }
 
@@ -86,7 +123,8 @@ impl Abi {
         let payloads = Parser::new(0).parse_all(code).map_while(Result::ok);
         let lengths = payloads.map(|payload| match payload {
             Payload::CustomSection(section)
-                if [ABI_SECTION_NAME, TOPICS_SECTION_NAME].contains(&section.name()) =>
+                if [ABI_SECTION_NAME, TOPICS_SECTION_NAME, TABLES_SECTION_NAME]
+                    .contains(&section.name()) =>
             {
                 section.data().len()
             }
@@ -123,7 +161,12 @@ impl Abi {
             .events
             .sort_by(|left, right| left.name.cmp(&right.name));
         merged.errors.sort_by_key(|error| error.code);
-        let abi = Self(merged, Ok(Topics::default()));
+        let abi = Self {
+            document: merged,
+            table_details: TableDetails::default(),
+            table_details_error: None,
+            topics: Ok(Topics::default()),
+        };
         abi.validate()?;
         Ok(abi)
     }
@@ -132,7 +175,10 @@ impl Abi {
         validate_identifiers("action", self.actions().iter().map(|action| &action.name))?;
         validate_identifiers("table", self.tables().iter().map(|table| &table.name))?;
         validate_identifiers("event", self.events().iter().map(|event| &event.name))?;
-        validate_identifiers("error", self.0.errors.iter().map(|error| &error.name))?;
+        validate_identifiers(
+            "error",
+            self.document.errors.iter().map(|error| &error.name),
+        )?;
         for action in self.actions() {
             validate_fields(&action.args, 0)?;
             action.returns.validate(0)?;
@@ -147,7 +193,12 @@ impl Abi {
             table.value.validate(0)?;
         }
         let mut codes = BTreeSet::new();
-        if let Some(error) = self.0.errors.iter().find(|error| !codes.insert(error.code)) {
+        if let Some(error) = self
+            .document
+            .errors
+            .iter()
+            .find(|error| !codes.insert(error.code))
+        {
             return Err(AbiError::InvalidAbi(format!(
                 "error code {} is declared twice",
                 error.code
@@ -160,17 +211,29 @@ impl Abi {
 
     /// The actions, sorted by name.
     pub fn actions(&self) -> &[Action] {
-        &self.0.actions
+        &self.document.actions
     }
 
     /// The tables, sorted by name.
     pub fn tables(&self) -> &[Table] {
-        &self.0.tables
+        &self.document.tables
+    }
+
+    /// The indexes, sorted by name. Those that clients can list are among the tables too.
+    pub fn indexes(&self) -> &[Index] {
+        &self.table_details.indexes
+    }
+
+    /// Returns the index called `name`, if there is one.
+    pub fn find_index(&self, name: &str) -> Option<&Index> {
+        let indexes = self.indexes();
+        let position = indexes.binary_search_by(|index| index.name.as_str().cmp(name));
+        Some(&indexes[position.ok()?])
     }
 
     /// The events, sorted by name.
     pub fn events(&self) -> &[Event] {
-        &self.0.events
+        &self.document.events
     }
 
     /// Returns the action called `name`.
@@ -192,11 +255,11 @@ impl Abi {
     /// Returns the name of the abort code `code`.
     pub fn get_error_name(&self, code: u32) -> Option<&str> {
         let index = self
-            .0
+            .document
             .errors
             .binary_search_by_key(&code, |error| error.code)
             .ok()?;
-        Some(&self.0.errors[index].name)
+        Some(&self.document.errors[index].name)
     }
 
     /// Encodes the JSON object `args` for `action`.
@@ -254,14 +317,16 @@ impl Abi {
         Decoder::decode_exactly(data, output, |decoder| decoder.decode_fields(fields))
     }
 
-    /// Fails if the module's topic declarations are invalid, in which case no event has topics.
-    pub fn check_topics(&self) -> Result<(), AbiError> {
-        self.1.as_ref().map(drop).map_err(Clone::clone)
+    /// Fails if the module's topics, defaults or indexes are invalid. The ABI then lacks all the
+    /// declarations of that section.
+    pub fn check_sections(&self) -> Result<(), AbiError> {
+        self.table_details_error.clone().map_or(Ok(()), Err)?;
+        self.topics.as_ref().map(drop).map_err(Clone::clone)
     }
 
     /// Returns whether any event has a topic field.
     pub fn has_topics(&self) -> bool {
-        self.1.as_ref().is_ok_and(|topics| !topics.is_empty())
+        self.topics.as_ref().is_ok_and(|topics| !topics.is_empty())
     }
 
     /// Returns the name of the event and of the field for each topic of `other` that this ABI lacks
@@ -271,7 +336,7 @@ impl Abi {
         &'a self,
         other: &'a Self,
     ) -> impl Iterator<Item = (&'a str, &'a str)> {
-        let iter_fields = |abi: &'a Self| abi.1.iter().flat_map(Topics::iter_fields);
+        let iter_fields = |abi: &'a Self| abi.topics.iter().flat_map(Topics::iter_fields);
         let find_fields = |abi: &'a Self, name: &str| {
             Some(&abi.events().iter().find(|event| event.name == name)?.fields)
         };
@@ -306,7 +371,7 @@ impl Abi {
 
     /// Passes the values of [`Self::list_topics`] to `visit`, unsorted and with repetitions.
     pub fn visit_topics(&self, name: &str, data: &[u8], visit: impl FnMut(&str)) {
-        if let Ok(topics) = &self.1 {
+        if let Ok(topics) = &self.topics {
             topics.visit_values(name, data, visit);
         }
     }

@@ -7,6 +7,7 @@ use std::fmt::{self, Display};
 
 use meterchain_types::Hash;
 
+use crate::decode::decode_to_json;
 use crate::{Action, Event, Field, Table, Type, Variant};
 
 const FINGERPRINT_DOMAIN: &[u8] = b"meterchain/arguments/v1";
@@ -79,10 +80,34 @@ impl Event {
 
 impl Table {
     /// Lists the changes through which `next` could misread, or fail to read, this table's rows.
+    ///
+    /// An appended field that has a default is not among them. Stored rows can lack any field that
+    /// has one, so it must stay the same.
     pub fn list_incompatibilities(&self, next: &Self) -> Vec<Incompatibility> {
         let path = format!("table {}", self.name);
-        let mut changes =
-            collect_changes(|visit| compare_types(&path, &self.value, &next.value, visit));
+        let (fields, next_fields) = (self.get_fields(), next.get_fields());
+        let is_extended = (next.count_required_fields()..next_fields.len()).contains(&fields.len())
+            && !fields.is_empty()
+            && have_equal_names(fields, &next_fields[..fields.len()]);
+        let mut changes = collect_changes(|visit| match is_extended {
+            true => compare_fields(&path, fields, &next_fields[..fields.len()], visit),
+            false => compare_types(&path, &self.value, &next.value, visit),
+        });
+        if changes.is_empty() {
+            for (position, field) in fields.iter().enumerate() {
+                let [default, next_default] =
+                    [self, next].map(|table| table.find_default(position));
+                if default.is_some() && default != next_default {
+                    let [default, next_default] = [default, next_default].map(|bytes| {
+                        let value =
+                            bytes.and_then(|bytes| decode_to_json(&field.value_type, bytes).ok());
+                        value.map_or("no default".into(), |value| value.to_string())
+                    });
+                    let path = format!("default of {path}.{}", field.name);
+                    changes.extend(report_change(&path, default, next_default));
+                }
+            }
+        }
         if self.key != next.key {
             let [previous, next] = [self, next].map(|table| {
                 let parts: Vec<_> = table.key.iter().map(Type::to_string).collect();

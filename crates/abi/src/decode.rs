@@ -36,6 +36,11 @@ impl<'a> Decoder<'a> {
             .inspect_err(|_| decoder.output.truncate(start))
     }
 
+    /// Returns whether all input has been read.
+    pub fn is_at_end(&self) -> bool {
+        self.input.is_empty()
+    }
+
     pub fn decode_value(&mut self, value_type: &Type) -> Result<(), AbiError> {
         if self.output.len() > self.max_output_length {
             return Err(AbiError::InvalidBytes(format!(

@@ -96,9 +96,9 @@ impl Table {
         })
     }
 
-    /// Decodes the value of a row.
+    /// Decodes the value of a row, with the default of each field that it lacks.
     pub fn decode_value(&self, value: &[u8]) -> Result<Value, AbiError> {
-        decode_to_json(&self.value, value)
+        decode_to_json(&self.value, &self.append_defaults(value)?)
     }
 
     fn describe_part_count(&self, parts: &[Value]) -> AbiError {

@@ -12,6 +12,7 @@ mod error;
 mod json;
 mod key;
 mod schema;
+mod table_details;
 mod topics;
 mod variant;
 
@@ -20,5 +21,6 @@ pub use compatibility::Incompatibility;
 pub use error::AbiError;
 pub use json::ExactJson;
 pub use schema::{Action, ErrorName, Event, Field, Table, Type};
+pub use table_details::Index;
 pub use topics::MAX_TOPIC_BYTES;
 pub use variant::Variant;

@@ -210,6 +210,9 @@ pub struct Table {
     pub key: Vec<Type>,
     /// The type of a row's value.
     pub value: Type,
+    /// The encoded defaults of the last fields of `value`, for the rows that end before them.
+    #[serde(skip)]
+    pub(crate) defaults: Vec<Vec<u8>>,
 }
 
 /// An event that the contract can emit.

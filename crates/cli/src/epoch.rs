@@ -12,6 +12,7 @@ use meterchain_types::{
 use crate::options::NetworkOptions;
 use crate::output::{Output, print_json};
 use crate::parameters::ParameterOptions;
+use crate::preflight::Overrides;
 use crate::preflight::replaced_state::describe_epochs;
 use crate::public_key::ProducerRecord;
 use crate::submit::{Call, Checks, SubmitOptions};
@@ -73,7 +74,10 @@ impl EpochCommand {
                 changes.check_transition(&chain, &next)?;
                 let action = create_action(&chain, next);
                 let checks = Checks {
-                    is_forced: changes.force,
+                    overrides: Overrides {
+                        is_epoch_forced: changes.force,
+                        ..Overrides::default()
+                    },
                     replaced_state: Some(describe_epochs(&chain)),
                 };
                 submit

@@ -18,8 +18,8 @@ use crate::contract::{finish_deployment, is_recent_deployment};
 use crate::files::{create_new_file, read_json_file};
 use crate::options::Network;
 use crate::output::Output;
-use crate::preflight::check_call;
 use crate::preflight::replaced_state::{ReplacedState, check_unchanged};
+use crate::preflight::{Change, Overrides, check_call};
 use crate::receipt::submit_transaction;
 use crate::submit::Call;
 use crate::time::format_slot_time;
@@ -52,8 +52,11 @@ struct Document {
     incarnation: Option<u32>,
     #[serde(default)]
     replaced_state: ReplacedState,
+    /// Applies only to an epoch.
     #[serde(default)]
     is_forced: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    allowed_changes: Vec<Change>,
     signatures: BTreeMap<PublicKey, Signature>,
 }
 
@@ -63,8 +66,8 @@ pub struct PreparedTransaction {
     body: Transaction,
     /// What the transaction overwrites, as it was at the preparation.
     replaced_state: ReplacedState,
-    /// Whether it was prepared with `--force`.
-    is_forced: bool,
+    /// Those of the command that prepared it.
+    overrides: Overrides,
     signatures: BTreeMap<PublicKey, Signature>,
 }
 
@@ -73,13 +76,13 @@ impl PreparedTransaction {
         chain_id: Hash,
         body: Transaction,
         replaced_state: ReplacedState,
-        is_forced: bool,
+        overrides: Overrides,
     ) -> Self {
         Self {
             chain_id,
             body,
             replaced_state,
-            is_forced,
+            overrides,
             signatures: BTreeMap::new(),
         }
     }
@@ -165,9 +168,11 @@ impl PreparedTransaction {
     pub async fn submit(
         mut self,
         network: &Network,
-        is_forced: bool,
+        overrides: Overrides,
         output: Output,
     ) -> anyhow::Result<()> {
+        self.overrides.is_epoch_forced |= overrides.is_epoch_forced;
+        (self.overrides.allowed_changes).extend(overrides.allowed_changes);
         let client = &network.client;
         let chain_id = network.get_chain_id().await?;
         ensure!(
@@ -177,7 +182,7 @@ impl PreparedTransaction {
         );
         let first_valid_slot = self.get_first_valid_slot();
         if client.get_current_slot() < first_valid_slot {
-            self.check_against_chain(network, is_forced).await?;
+            self.check_against_chain(network).await?;
             tracing::info!(
                 "waiting until the transaction becomes valid at {}",
                 format_slot_time(first_valid_slot)
@@ -186,7 +191,7 @@ impl PreparedTransaction {
         while client.get_current_slot() < first_valid_slot {
             tokio::time::sleep(Duration::from_micros(SLOT_DURATION_US)).await;
         }
-        let verdict = self.check_against_chain(network, is_forced).await;
+        let verdict = self.check_against_chain(network).await;
         // Its own execution changes what is checked. Sending it again then only reports its receipt.
         // A deployment that was rolled back passes the checks, but is never active again.
         let call = Call::from_transaction(&self.body);
@@ -219,15 +224,11 @@ impl PreparedTransaction {
         if is_repeated && !is_recent_deployment(client, &call).await? {
             return Ok(());
         }
-        finish_deployment(network, &call, is_forced || self.is_forced).await
+        finish_deployment(network, &call, &self.overrides, None).await
     }
 
     /// Drops the signatures of keys that the sender does not have, if enough remain.
-    async fn check_against_chain(
-        &mut self,
-        network: &Network,
-        is_forced: bool,
-    ) -> anyhow::Result<()> {
+    async fn check_against_chain(&mut self, network: &Network) -> anyhow::Result<()> {
         let call = Call::from_transaction(&self.body);
         // The comparison is repeated, because `check_call` can take many seconds.
         check_unchanged(network, &call, &self.replaced_state).await?;
@@ -248,7 +249,7 @@ impl PreparedTransaction {
             signatures.len(),
             account.threshold
         );
-        check_call(network, &call, is_forced || self.is_forced).await?;
+        check_call(network, &call, &self.overrides).await?;
         check_unchanged(network, &call, &self.replaced_state).await?;
         // The simulated `max_cpu_us` covers the bytes of only this many.
         self.signatures = signatures
@@ -288,7 +289,8 @@ impl PreparedTransaction {
             abi_fingerprint: self.body.options.abi_fingerprint,
             incarnation: self.body.options.incarnation,
             replaced_state: self.replaced_state.clone(),
-            is_forced: self.is_forced,
+            is_forced: self.overrides.is_epoch_forced,
+            allowed_changes: self.overrides.allowed_changes.clone(),
             signatures: self.signatures.clone(),
         }
     }
@@ -309,6 +311,7 @@ impl PreparedTransaction {
             incarnation,
             replaced_state,
             is_forced,
+            allowed_changes,
             signatures,
             ..
         } = document;
@@ -347,7 +350,10 @@ impl PreparedTransaction {
             chain_id,
             body,
             replaced_state,
-            is_forced,
+            overrides: Overrides {
+                allowed_changes,
+                is_epoch_forced: is_forced,
+            },
             signatures,
         })
     }

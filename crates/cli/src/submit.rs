@@ -14,10 +14,10 @@ use serde_json::{Value, json};
 
 use crate::options::{KeyOptions, Network, NetworkOptions};
 use crate::output::Output;
-use crate::preflight::check_call;
 use crate::preflight::replaced_state::{
     ReplacedState, attach_account_base, check_unchanged, read_replaced_state,
 };
+use crate::preflight::{Overrides, check_call};
 use crate::prepared_transaction::PreparedTransaction;
 use crate::receipt::{describe_error, submit_transaction};
 use crate::time::FutureTime;
@@ -109,8 +109,7 @@ impl Call {
 /// How a call is checked before it is sent.
 #[derive(Default)]
 pub struct Checks {
-    /// See [`check_call`].
-    pub is_forced: bool,
+    pub overrides: Overrides,
     /// The state from which the command computed the call, if it read any.
     pub replaced_state: Option<ReplacedState>,
 }
@@ -121,7 +120,7 @@ pub struct SubmitOptions {
     #[command(flatten)]
     pub network: NetworkOptions,
     #[command(flatten)]
-    keys: KeyOptions,
+    pub keys: KeyOptions,
     /// The largest bill to accept; giving it skips the simulation [default: from a simulation]
     #[arg(long, value_name = "N")]
     max_cpu_us: Option<u64>,
@@ -144,7 +143,7 @@ impl SubmitOptions {
         output: Output,
     ) -> anyhow::Result<()> {
         let call = attach_account_base(network, call).await?;
-        check_call(network, &call, checks.is_forced).await?;
+        check_call(network, &call, &checks.overrides).await?;
         let (client, chain_id) = (&network.client, network.get_chain_id().await?);
         let max_cpu_us = match self.max_cpu_us {
             Some(max_cpu_us) => max_cpu_us,
@@ -162,7 +161,7 @@ impl SubmitOptions {
             };
             let body = call.to_transaction(max_cpu_us, expiry_slot);
             let prepared =
-                PreparedTransaction::new(chain_id, body, replaced_state, checks.is_forced);
+                PreparedTransaction::new(chain_id, body, replaced_state, checks.overrides);
             prepared.create_file(path)?;
             return prepared.print_summary(output);
         }

@@ -1,5 +1,7 @@
 # Upgrades that break an index
 
+Superseded by [declared indexes](declared-indexes-and-defaults.md).
+
 ## Problem
 
 `contract deploy` compared only types. An index whose function changed, or that returned after a version without it, listed a player twice and in the wrong order. A

@@ -1,7 +1,7 @@
 //! Type descriptions, and their conversion to the ABI's JSON at compile time.
 //!
-//! Each declaration puts one JSON document in the `meterchain.abi`, `.topics` or `.maps` section,
-//! and the linker concatenates them. None of this code is part of a built contract.
+//! Each declaration puts one JSON document in the `meterchain.abi`, `.topics`, `.tables` or `.maps`
+//! section, and the linker concatenates them. None of this code is part of a built contract.
 
 use crate::Name;
 
@@ -31,9 +31,44 @@ pub enum Type {
 /// Field names and types, in encoding order.
 pub type Fields = &'static [(&'static str, Type)];
 
+/// What a field is in a row that ends before it.
+#[doc(hidden)]
+#[derive(Clone, Copy)]
+pub enum FieldDefault {
+    /// Such a row is invalid.
+    None,
+    /// `Default::default()` of a type for which that is encoded as zero bytes.
+    Zero,
+    /// An integer, a `bool` or a variant without data, cast to `u128`.
+    Scalar(u128),
+}
+
+/// Tells the entries of one definition of an index from those of another.
+#[doc(hidden)]
+pub type IndexIdentity = [u8; 16];
+
+/// `contract build` replaces this identity with a digest of the whole module.
+#[doc(hidden)]
+pub const MODULE_IDENTITY_PLACEHOLDER: &IndexIdentity = b"~module~digest~~";
+
+#[doc(hidden)]
+#[derive(Clone, Copy)]
+pub struct IndexDeclaration {
+    pub name: &'static str,
+    pub identity: &'static IndexIdentity,
+    /// Whether it has `#[table]`, so that clients can list it.
+    pub is_listed: bool,
+}
+
 #[doc(hidden)]
 #[derive(Clone, Copy)]
 pub enum Declaration {
+    /// A table's name, the type of its value, and the default of each field. It is empty without one.
+    Defaults(&'static str, Type, &'static [FieldDefault]),
+    /// A table's name, the action that builds its indexes, and the indexes.
+    Indexes(&'static str, &'static str, &'static [IndexDeclaration]),
+    /// The name of an index with `#[table]`, which some table must update.
+    ListedIndex(&'static str),
     /// The name, the arguments, the return type and whether it is a view.
     Action(&'static str, Fields, Type, bool),
     /// The name, the key's parts in two slices, and the type of the value.
@@ -73,10 +108,28 @@ impl Declaration {
             length: 0,
             map_count: None,
         };
-        if !matches!(self, Self::Topic(..) | Self::Maps(..)) {
+        if let Self::Action(..) | Self::Table(..) | Self::Event(_) | Self::Error(..) = self {
             writer.write_text(r#"{"version":1,"#);
         }
         match self {
+            Self::Defaults(table, value_type, defaults) => {
+                if let Type::Struct(_, fields) = value_type {
+                    writer.write_defaults(table, fields, defaults);
+                }
+                return writer;
+            }
+            Self::Indexes(table, action, mut indexes) => {
+                while let [index, rest @ ..] = indexes {
+                    writer.write_index(table, action, index);
+                    indexes = rest;
+                }
+                return writer;
+            }
+            Self::ListedIndex(name) => {
+                writer.write_text(r#"{"listed_indexes":[""#);
+                writer.write_text(name).write_text(r#""]}"#);
+                return writer;
+            }
             Self::Topic(event, field) => {
                 writer.write_text("{").write_snake_case_string(event);
                 writer.write_text(":[").write_identifier(field);
@@ -95,7 +148,7 @@ impl Declaration {
             Self::Action(name, arguments, return_type, is_view) => {
                 assert!(
                     Name::parse(name.as_bytes()).is_some(),
-                    "an action name has at most 32 lowercase ASCII characters"
+                    "an action name has at most 32 lowercase ASCII characters, and does not start with `_`"
                 );
                 writer.write_text(r#""actions":["#).open_named_object(name);
                 writer.write_text(r#","args":"#).write_fields(arguments);
@@ -105,10 +158,8 @@ impl Declaration {
                 }
             }
             Self::Table(name, [leading_parts, trailing_parts], value_type) => {
-                writer
-                    .write_text(r#""tables":["#)
-                    .open_named_object(name)
-                    .write_text(r#","key":["#);
+                writer.write_text(r#""tables":[{"name":""#);
+                writer.write_text(name).write_text(r#"","key":["#);
                 if !leading_parts.is_empty() {
                     writer
                         .write_types(leading_parts)
@@ -151,6 +202,38 @@ pub const fn get_event_name(struct_name: &str) -> Name {
     Name::parse(text).expect("an event name is ASCII and starts with a letter")
 }
 
+/// Removes the `r#` of a raw identifier.
+const fn strip_raw_prefix(identifier: &str) -> &str {
+    match identifier.as_bytes() {
+        [b'r', b'#', ..] => identifier.split_at(2).1,
+        _ => identifier,
+    }
+}
+
+/// Returns the encoded length of `Default::default()`, for the types that encode it as zero bytes.
+const fn count_zero_bytes(value_type: Type) -> usize {
+    match value_type {
+        Type::Primitive(name) => match name.as_bytes() {
+            b"bool" | [_, b'8'] => 1,
+            [_, b'1', b'6'] => 2,
+            b"string" | [_, b'3', b'2'] => 4,
+            [_, b'6', b'4'] => 8,
+            [_, b'1', b'2', b'8'] => 16,
+            _ => panic!("a `Name` has no default; append an `Option<Name>`"),
+        },
+        Type::Option(_) => 1,
+        Type::List(_) | Type::Map(_) => 4,
+        Type::Array(element, length) => count_zero_bytes(*element) * length,
+        Type::Tuple([]) => 0,
+        Type::Tuple([first, rest @ ..]) => {
+            count_zero_bytes(*first) + count_zero_bytes(Type::Tuple(rest))
+        }
+        Type::Struct(..) | Type::Enum(..) | Type::DataEnum(..) => panic!(
+            "the ABI cannot hold the `Default` of a struct or an enum; append an `Option`, or name a variant with `#[data(default = Kind::Plain)]`"
+        ),
+    }
+}
+
 /// Stores the first `CAPACITY` bytes written and counts all of them.
 struct JsonWriter<const CAPACITY: usize> {
     bytes: [u8; CAPACITY],
@@ -188,18 +271,63 @@ impl<const CAPACITY: usize> JsonWriter<CAPACITY> {
         self.write_text(if remaining_items.is_empty() { "" } else { "," })
     }
 
-    /// Writes `identifier` as a JSON string, without the `r#` of a raw identifier.
-    const fn write_identifier(&mut self, identifier: &str) -> &mut Self {
-        let name = match identifier.as_bytes() {
-            [b'r', b'#', ..] => identifier.split_at(2).1,
-            _ => identifier,
+    /// Writes the first `byte_count` bytes of `number`, in little-endian order.
+    const fn write_hex(&mut self, mut number: u128, mut byte_count: usize) -> &mut Self {
+        const DIGITS: &[u8; 16] = b"0123456789abcdef";
+        while byte_count > 0 {
+            self.write_byte(DIGITS[(number >> 4 & 15) as usize]);
+            self.write_byte(DIGITS[(number & 15) as usize]);
+            (number, byte_count) = (number >> 8, byte_count - 1);
+        }
+        self
+    }
+
+    const fn write_defaults(&mut self, table: &str, fields: Fields, defaults: &[FieldDefault]) {
+        let mut index = 0;
+        while index < defaults.len() {
+            let ((name, field_type), default) = (fields[index], defaults[index]);
+            index += 1;
+            let (number, byte_count) = match (default, field_type) {
+                (FieldDefault::None, _) => {
+                    assert!(
+                        self.length == 0,
+                        "each field after one with `#[data(default)]` needs a default too"
+                    );
+                    continue;
+                }
+                (FieldDefault::Zero, _) => (0, count_zero_bytes(field_type)),
+                (FieldDefault::Scalar(tag), Type::Enum(..)) => (tag, 1),
+                (FieldDefault::Scalar(number), _) => (number, count_zero_bytes(field_type)),
+            };
+            self.write_text(r#"{"defaults":[{"table":""#);
+            self.write_text(table).write_text(r#"","field":"#);
+            self.write_identifier(name).write_text(r#","value_hex":""#);
+            self.write_hex(number, byte_count).write_text(r#""}]}"#);
+        }
+    }
+
+    const fn write_index(&mut self, table: &str, action: &str, index: &IndexDeclaration) {
+        let Ok(identity) = str::from_utf8(index.identity) else {
+            panic!("an identity is ASCII");
         };
+        self.write_text(r#"{"indexes":[{"name":""#);
+        self.write_text(index.name).write_text(r#"","table":""#);
+        self.write_text(table).write_text(r#"","identity":""#);
+        self.write_text(identity).write_text(r#"","action":""#);
+        self.write_text(action).write_text(r#"","is_listed":"#);
+        self.write_text(if index.is_listed { "true" } else { "false" });
+        self.write_text("}]}");
+    }
+
+    /// Writes `identifier` as a JSON string.
+    const fn write_identifier(&mut self, identifier: &str) -> &mut Self {
+        let name = strip_raw_prefix(identifier);
         self.write_byte(b'"').write_text(name).write_byte(b'"')
     }
 
     /// Converts `BossDefeated` to `boss_defeated`.
     const fn write_snake_case(&mut self, identifier: &str) -> &mut Self {
-        let mut bytes = identifier.as_bytes();
+        let mut bytes = strip_raw_prefix(identifier).as_bytes();
         while let [byte, rest @ ..] = bytes {
             self.write_byte(byte.to_ascii_lowercase());
             if matches!(bytes, [b'a'..=b'z' | b'0'..=b'9', b'A'..=b'Z', ..]) {

@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 use core::marker::PhantomData;
 
-use crate::view_guard::refuse_in_view;
+use crate::view_guard::{refuse_in_index_function, refuse_in_view};
 use crate::{ContractError, Data, Name, SdkError, abort, host};
 
 /// An action with its encoded arguments. `R` is the type of its return value.
@@ -50,6 +50,7 @@ impl<R: Data> Call<R> {
     /// transaction of its own that runs when this action has returned, within the reserved fuel. If
     /// it fails there, the action stands and the call stays owed until a retry succeeds.
     pub fn send_to(&self, contract: &Name) {
+        refuse_in_index_function();
         if !self.is_view {
             refuse_in_view("call an action");
         }

@@ -1,6 +1,6 @@
 //! What a contract can learn about its transaction, and the events that it adds to the receipt.
 
-use crate::view_guard::refuse_in_view;
+use crate::view_guard::{refuse_in_index_function, refuse_in_view};
 use crate::{Data, Name, SdkError, abort, host};
 
 /// Returns the account that signed the transaction, also inside a nested call.
@@ -27,6 +27,7 @@ pub fn get_direct_sender() -> Name {
 /// Returns the contract that made this call, or `None` if the transaction did.
 #[inline]
 pub fn get_caller() -> Option<Name> {
+    refuse_in_index_function();
     // SAFETY: `output` has room for `capacity` bytes.
     Name::read_from_host(|output, capacity| unsafe { host::get_caller(output, capacity) })
 }
@@ -42,6 +43,7 @@ pub fn get_contract() -> Name {
 /// Returns whether the account `name` exists. Accounts are never removed.
 #[inline]
 pub fn has_account(name: &Name) -> bool {
+    refuse_in_index_function();
     let name = name.as_str();
     // SAFETY: the range is a live slice.
     unsafe { host::has_account(name.as_ptr(), name.len()) != 0 }
@@ -50,24 +52,28 @@ pub fn has_account(name: &Name) -> bool {
 /// Returns the height of the block that holds the transaction.
 #[inline]
 pub fn get_height() -> u64 {
+    refuse_in_index_function();
     host::get_height()
 }
 
 /// Returns the slot of the block: Unix time in units of 500 ms.
 #[inline]
 pub fn get_slot() -> u64 {
+    refuse_in_index_function();
     host::get_slot()
 }
 
 /// Returns Unix time in microseconds. It is never below an earlier transaction's, and can equal it.
 #[inline]
 pub fn get_time_us() -> u64 {
+    refuse_in_index_function();
     host::get_time_us()
 }
 
 /// Returns the CPU time that the transaction has used so far. Each reading is in the receipt.
 #[inline]
 pub fn get_cpu_us() -> u64 {
+    refuse_in_index_function();
     host::get_cpu_us()
 }
 

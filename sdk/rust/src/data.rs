@@ -4,7 +4,7 @@ use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use crate::abi::Type;
+use crate::abi::{FieldDefault, Type};
 
 /// Covers a typical key or value without reallocation.
 pub(crate) const INITIAL_BUFFER_BYTES: usize = 128;
@@ -13,6 +13,10 @@ pub(crate) const INITIAL_BUFFER_BYTES: usize = 128;
 pub trait Data: Sized {
     /// The description in the ABI.
     const TYPE: Type;
+
+    /// The `#[data(default)]` attribute of each field of a struct.
+    #[doc(hidden)]
+    const FIELD_DEFAULTS: &'static [FieldDefault] = &[];
 
     /// Appends the encoding to `output`.
     fn encode(&self, output: &mut Vec<u8>);
@@ -32,6 +36,13 @@ pub trait Data: Sized {
     #[inline]
     fn from_bytes(mut bytes: &[u8]) -> Option<Self> {
         Self::decode(&mut bytes).filter(|_| bytes.is_empty())
+    }
+
+    /// Like [`from_bytes`](Self::from_bytes), for a stored row, which may end before any field
+    /// that has a default.
+    #[inline]
+    fn from_row_bytes(bytes: &[u8]) -> Option<Self> {
+        Self::from_bytes(bytes)
     }
 }
 

@@ -24,6 +24,12 @@ pub enum SdkError {
     RevealTooEarly = 4_000_000_004,
     /// A ticket's reveal block is too old for its seed to be readable.
     RevealExpired = 4_000_000_005,
+    /// A row was written within the closure of its own `update`, which would overwrite that write.
+    RowInUse = 4_000_000_006,
+    /// An index is new or has changed, and `contract build-indexes` has not completed it yet.
+    IndexIncomplete = 4_000_000_007,
+    /// An index's function used something besides its row, such as another row or the time.
+    ImpureIndexFunction = 4_000_000_008,
 }
 
 /// Fails the transaction with `error`. Its writes are dropped, and the sender is billed.

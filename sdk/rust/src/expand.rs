@@ -32,13 +32,13 @@ macro_rules! __expand_view {
 #[macro_export]
 macro_rules! __expand_function {
     (
-        $is_view:literal
+        $is_view:literal $action:literal
         $(#[$attribute:meta])* $visibility:vis fn $name:ident($($parameters:tt)*) $body:block
     ) => {
-        $crate::__expand_function!($is_view $visibility fn $name($($parameters)*) -> () {});
+        $crate::__expand_function!($is_view $action $visibility fn $name($($parameters)*) -> () {});
     };
     (
-        $is_view:literal
+        $is_view:literal $action:literal
         $(#[$attribute:meta])*
         $visibility:vis fn $name:ident($($parameter:ident: $parameter_type:ty),* $(,)?)
             -> $output:ty $body:block
@@ -54,15 +54,15 @@ macro_rules! __expand_function {
             $visibility fn call(
                 $($parameter: $parameter_type),*
             ) -> $crate::Call<<$output as $crate::ActionOutput>::Value> {
-                $crate::Call::new(stringify!($name)).set_view($is_view)$(.with_argument(&$parameter))*
+                $crate::Call::new($action).set_view($is_view)$(.with_argument(&$parameter))*
             }
 
-            #[$crate::__export(export_name = stringify!($name))]
+            #[$crate::__export(export_name = $action)]
             extern "C" fn run_export() {
                 $crate::__declare_in_abi!("meterchain.maps", $crate::abi::Declaration::Maps(
-                    concat!("arguments of ", stringify!($name)),
+                    concat!("arguments of ", $action),
                     $crate::abi::Type::Struct(
-                        stringify!($name),
+                        $action,
                         &[$((stringify!($parameter), <$parameter_type as $crate::Data>::TYPE)),*],
                     ),
                 ));
@@ -82,7 +82,7 @@ macro_rules! __expand_function {
         }
 
         $crate::__declare_in_abi!($crate::abi::Declaration::Action(
-            stringify!($name),
+            $action,
             &[$((stringify!($parameter), <$parameter_type as $crate::Data>::TYPE)),*],
             <<$output as $crate::ActionOutput>::Value as $crate::Data>::TYPE,
             $is_view,
@@ -96,23 +96,60 @@ macro_rules! __expand_function {
 #[doc(hidden)]
 #[macro_export]
 macro_rules! __expand_table {
-    ($(#[$attribute:meta])* $visibility:vis const $name:ident: IndexedTable $($rest:tt)*) => {
+    (
+        @declare $identity:expr;
+        $(#[$attribute:meta])* $visibility:vis const $name:ident: $table_type:ty = $table:expr;
+    ) => {
+        $(#[$attribute])*
+        $visibility const $name: $table_type = <$table_type>::declare(
+            $table,
+            $crate::TableAttribute {
+                identity: $identity,
+                foreign_guard: $crate::__guard_in_dependency!(
+                    "use of the table ", stringify!($name),
+                    " of another project; invoke that project's views and actions with `::call`"
+                ),
+            },
+        );
         $crate::__declare_in_abi!($name.get_declaration());
+        $crate::__declare_in_abi!("meterchain.tables", $name.get_row_declaration());
         $crate::__declare_in_abi!("meterchain.maps", $name.get_declaration().describe_maps());
+    };
+    (
+        $build_action:literal $identity:expr;
+        $(#[$attribute:meta])*
+        $visibility:vis const $name:ident: IndexedTable<$key:ty, $value:ty $(,)?> = $table:expr;
+    ) => {
+        $crate::__expand_table!(
+            @declare $identity;
+            $(#[$attribute])* $visibility const $name: IndexedTable<$key, $value> = $table;
+        );
+        $crate::__declare_in_abi!("meterchain.tables", $crate::abi::Declaration::Indexes(
+            $name.get_table_name(),
+            $build_action,
+            &$name.list_index_declarations::<{ $name.count_indexes() }>(),
+        ));
         const _: () = {
-            // No transaction can name this export, because it is not a valid action name.
-            #[$crate::__export(export_name = concat!("index entries of ", stringify!($name)))]
+            #[$crate::__export(export_name = $build_action)]
             #[allow(dead_code)]
-            extern "C" fn __describe_entries() {
-                $name.describe_entries();
+            extern "C" fn __build_indexes() {
+                $crate::read_arguments(|mut input| {
+                    let step_count = $crate::decode_argument(&mut input);
+                    $crate::finish_arguments(input);
+                    $crate::return_output($name.build_indexes(step_count));
+                });
             }
         };
     };
-    ($(#[$attribute:meta])* $visibility:vis const $name:ident: $($rest:tt)*) => {
-        $crate::__declare_in_abi!($name.get_declaration());
-        $crate::__declare_in_abi!("meterchain.maps", $name.get_declaration().describe_maps());
+    (
+        $build_action:literal $identity:expr;
+        $(#[$attribute:meta])* $visibility:vis const $name:ident: $table_type:ty = $table:expr;
+    ) => {
+        $crate::__expand_table!(
+            @declare $identity; $(#[$attribute])* $visibility const $name: $table_type = $table;
+        );
         const _: () = assert!(
-            !$name.is_indexed(),
+            !<$table_type>::IS_INDEXED,
             "#[table] needs the type `IndexedTable<K, V>` without a path or an alias"
         );
     };
@@ -121,12 +158,62 @@ macro_rules! __expand_table {
     };
 }
 
+/// Evaluates to `None`, or in a contract project that another one depends on to a function that
+/// calls an import named by the arguments. No module with that import is valid, and only one that
+/// can reach the call has it.
+#[doc(hidden)]
+#[macro_export]
+macro_rules! __guard_in_dependency {
+    ($($message:expr),+) => {{
+        let guard: ::core::option::Option<fn()> = ::core::option::Option::None;
+        $crate::__keep_in_dependency! {
+            #[cfg(target_arch = "wasm32")]
+            let guard: ::core::option::Option<fn()> = {
+                #[link(wasm_import_module = "meterchain")]
+                unsafe extern "C" {
+                    #[link_name = concat!($($message),+)]
+                    safe fn refuse_foreign_declaration();
+                }
+                let _ = guard;
+                ::core::option::Option::Some(|| refuse_foreign_declaration())
+            };
+        }
+        guard
+    }};
+}
+
+/// Finds `#[data(default)]` among a field's attributes.
+#[doc(hidden)]
+#[macro_export]
+macro_rules! __expand_default {
+    (@describe $field_type:ty;) => { $crate::abi::FieldDefault::None };
+    (@describe $field_type:ty; [data(default)] $($rest:tt)*) => { $crate::abi::FieldDefault::Zero };
+    (@describe $field_type:ty; [data(default = $value:expr)] $($rest:tt)*) => {{
+        let value: $field_type = $value;
+        #[allow(clippy::cast_sign_loss, clippy::cast_lossless, clippy::unnecessary_cast)]
+        $crate::abi::FieldDefault::Scalar(value as u128)
+    }};
+    (@decode $input:ident;) => { $crate::Data::decode($input)? };
+    (@decode $input:ident; [data(default)] $($rest:tt)*) => {
+        if $input.is_empty() { ::core::default::Default::default() } else { $crate::Data::decode($input)? }
+    };
+    (@decode $input:ident; [data(default = $value:expr)] $($rest:tt)*) => {
+        if $input.is_empty() { const { $value } } else { $crate::Data::decode($input)? }
+    };
+    (@$mode:ident $argument:tt; [data $($other:tt)*] $($rest:tt)*) => {
+        compile_error!("expected `#[data(default)]` or `#[data(default = VALUE)]`")
+    };
+    (@$mode:ident $argument:tt; $other_attribute:tt $($rest:tt)*) => {
+        $crate::__expand_default!(@$mode $argument; $($rest)*)
+    };
+}
+
 #[doc(hidden)]
 #[macro_export]
 macro_rules! __expand_data {
     (
         $(#[$attribute:meta])* $visibility:vis struct $name:ident {
-            $($(#[$field_attribute:meta])* $field_visibility:vis $field:ident: $field_type:ty),+
+            $($(#$field_attribute:tt)* $field_visibility:vis $field:ident: $field_type:ty),+
             $(,)?
         }
     ) => {
@@ -136,6 +223,9 @@ macro_rules! __expand_data {
                 &[$((stringify!($field), <$field_type as $crate::Data>::TYPE)),+],
             );
 
+            const FIELD_DEFAULTS: &'static [$crate::abi::FieldDefault] =
+                &[$($crate::__expand_default!(@describe $field_type; $($field_attribute)*)),+];
+
             #[inline]
             fn encode(&self, output: &mut $crate::prelude::Vec<u8>) {
                 $($crate::Data::encode(&self.$field, output);)+
@@ -144,6 +234,15 @@ macro_rules! __expand_data {
             #[inline]
             fn decode(input: &mut &[u8]) -> ::core::option::Option<Self> {
                 Some(Self { $($field: $crate::Data::decode(input)?),+ })
+            }
+
+            #[inline]
+            fn from_row_bytes(mut bytes: &[u8]) -> ::core::option::Option<Self> {
+                let input = &mut bytes;
+                let row = Self {
+                    $($field: $crate::__expand_default!(@decode input; $($field_attribute)*)),+
+                };
+                input.is_empty().then_some(row)
             }
         }
     };
@@ -272,18 +371,11 @@ macro_rules! __expand_event {
             const NAME: $crate::Name = $crate::abi::get_event_name(stringify!($name));
 
             $crate::__keep_in_dependency! {
-                // The module's ABI lacks the event. No module with this import is valid, and only
-                // one that can emit the event has it.
                 #[cfg(target_arch = "wasm32")]
                 fn emit(&self) {
-                    #[link(wasm_import_module = "meterchain")]
-                    unsafe extern "C" {
-                        #[link_name = concat!(
-                            "emit of the event ", stringify!($name), " of another project; declare it in this one"
-                        )]
-                        safe fn emit_undeclared_event();
-                    }
-                    emit_undeclared_event();
+                    $crate::__guard_in_dependency!(
+                        "emit of the event ", stringify!($name), " of another project; declare it in this one"
+                    ).inspect(|guard| guard());
                 }
             }
         }
@@ -307,6 +399,10 @@ macro_rules! __expand_error {
     ) => {
         impl $crate::ContractError for $name {
             fn get_code(&self) -> u32 {
+                // Receipts would show the name that this module's ABI has for the code.
+                $crate::__guard_in_dependency!(
+                    "abort with the error ", stringify!($name), " of another project; declare it in this one"
+                ).inspect(|guard| guard());
                 match self { $(Self::$variant => $code),+ }
             }
         }

@@ -1,280 +1,243 @@
-//! Secondary indexes.
+//! Secondary indexes, and the stored progress of their builds.
+//!
+//! An index is complete only if its progress row says so for the identity that this module has.
+//! Code with another identity restarts the progress before it writes a row or an entry.
 
-use alloc::string::String;
 use alloc::vec::Vec;
+use core::panic::Location;
 
-use crate::abi::Declaration;
-use crate::table::{AnyTable, Rows, remove_value, write_value};
-use crate::{Data, Key, KeyPrefix, Table, decode_argument, read_arguments, return_output};
+use crate::abi::{Declaration, IndexDeclaration, IndexIdentity, MODULE_IDENTITY_PLACEHOLDER};
+use crate::key::{decode_whole_key, encode_row_key};
+use crate::store::{find_key, has_row, read_bytes, remove_row, write_bytes};
+use crate::view_guard::run_index_function;
+use crate::{Data, Key, Table, TableAttribute};
 
-/// Tells `contract deploy` that the module exports the functions of all its indexes.
-#[cfg(target_arch = "wasm32")]
-#[unsafe(link_section = "meterchain.indexes")]
-#[allow(dead_code)]
-static INDEX_EXPORTS_VERSION: [u8; 1] = [1];
+/// Starts the key of each progress row. No table has this name, because it is no identifier.
+const PROGRESS_PREFIX: &str = ".index\0";
 
-/// Orders the rows of an [`IndexedTable<K, V>`] by a key `I` that is computed from each row.
+/// Orders the rows of an [`IndexedTable<K, V>`](crate::IndexedTable) by a key `I` that is computed
+/// from each row alone.
 ///
 /// It is stored as a table without values, whose key is `I` followed by `K`. With the `#[table]`
-/// attribute, clients can list it. An upgrade that changes the function needs a new name.
-pub struct Index<K, V, I> {
-    name: &'static str,
-    compute_key: fn(&K, &V) -> I,
+/// attribute, clients can list it.
+///
+/// `contract deploy` builds an index whose definition may have changed, and reading it aborts with
+/// [`SdkError::IndexIncomplete`](crate::SdkError::IndexIncomplete) until then. An index with
+/// `#[table]` whose closure only selects fields, such as `|_, hero| (hero.class.clone(), hero.level)`,
+/// changes only with that text. Any other index may change with each new module.
+pub type Index<K, V, I> = IndexOf<fn(&K, &V) -> I>;
+
+/// An [`Index`] with any type of key.
+pub type AnyIndex<K, V> = IndexOf<dyn IndexFunction<K, V>>;
+
+/// An [`Index`] with the function `F`.
+pub struct IndexOf<F: ?Sized> {
+    pub(crate) declaration: IndexDeclaration,
+    /// Tells this index from another one of the same name.
+    pub(crate) source_location: &'static Location<'static>,
+    function: F,
+}
+
+/// The function of an [`Index`].
+pub trait IndexFunction<K, V> {
+    /// Appends the index's key for a row to `output`.
+    fn encode_index_key(&self, key: &K, value: &V, output: &mut Vec<u8>);
+
+    /// Advances `input` past a key of the index.
+    fn skip_index_key(&self, input: &mut &[u8]) -> Option<()>;
+}
+
+impl<K, V, I: Key> IndexFunction<K, V> for fn(&K, &V) -> I {
+    fn encode_index_key(&self, key: &K, value: &V, output: &mut Vec<u8>) {
+        run_index_function(|| self(key, value)).encode_key(output);
+    }
+
+    fn skip_index_key(&self, input: &mut &[u8]) -> Option<()> {
+        I::decode_key(input).map(drop)
+    }
 }
 
 impl<K: Key, V: Data, I: Key> Index<K, V, I> {
+    #[doc(hidden)]
+    pub const IS_INDEXED: bool = false;
+
     /// Creates the index called `name`, which no other table or index of the contract has.
+    #[track_caller]
     pub const fn new(name: &'static str, compute_key: fn(&K, &V) -> I) -> Self {
-        Self { name, compute_key }
-    }
-
-    #[doc(hidden)]
-    pub const fn get_declaration(&self) -> Declaration {
-        Declaration::Table(self.name, [I::PART_TYPES, K::PART_TYPES], <()>::TYPE)
-    }
-
-    #[doc(hidden)]
-    pub const fn is_indexed(&self) -> bool {
-        false
-    }
-
-    fn get_entries(&self) -> Table<EntryKey<I, K>, ()> {
-        Table::new(self.name)
-    }
-}
-
-/// An [`Index`] with any type of key.
-pub trait AnyIndex<K, V> {
-    /// Returns the name of the index.
-    fn get_name(&self) -> &'static str;
-
-    /// Returns the row key of the entry for a row.
-    fn encode_entry(&self, key: &K, value: &V) -> Vec<u8>;
-}
-
-impl<K: Key, V: Data, I: Key> AnyIndex<K, V> for Index<K, V, I> {
-    fn get_name(&self) -> &'static str {
-        self.name
-    }
-
-    fn encode_entry(&self, key: &K, value: &V) -> Vec<u8> {
-        let mut row_key = self
-            .get_entries()
-            .encode_row_key(&(self.compute_key)(key, value));
-        key.encode_key(&mut row_key);
-        row_key
-    }
-}
-
-struct EntryKey<I, K>(I, K);
-
-impl<I: Key, K: Key> Key for EntryKey<I, K> {
-    // The ABI gets the parts from `Index::get_declaration`.
-    const PART_TYPES: &'static [crate::abi::Type] = &[];
-
-    fn encode_key(&self, output: &mut Vec<u8>) {
-        self.0.encode_key(output);
-        self.1.encode_key(output);
-    }
-
-    fn decode_key(input: &mut &[u8]) -> Option<Self> {
-        Some(Self(I::decode_key(input)?, K::decode_key(input)?))
-    }
-}
-
-/// A [`Table`] whose writes keep its indexes current.
-///
-/// ```no_run
-/// # use meterchain_sdk::prelude::*;
-/// #[table]
-/// const SCORES: IndexedTable<Name, u64> = IndexedTable::new("scores", &[&BY_SCORE]);
-/// #[table]
-/// const BY_SCORE: Index<Name, u64, u64> = Index::new("by_score", |_, score| *score);
-///
-/// let leaders: Vec<(Name, u64)> = SCORES.iter_by(&BY_SCORE).rev().take(10).collect();
-/// ```
-///
-/// A row that is older than an index enters it when the row is next written, so `contract deploy`
-/// refuses an upgrade under which an index would lack rows.
-///
-/// It does not convert to a [`Table`], whose writes would bypass the indexes:
-///
-/// ```compile_fail,E0308
-/// # use meterchain_sdk::prelude::*;
-/// fn convert_table(table: &IndexedTable<Name, u64>) -> &Table<Name, u64> {
-///     table
-/// }
-/// ```
-pub struct IndexedTable<K: 'static, V: 'static> {
-    table: Table<K, V>,
-    indexes: &'static [&'static dyn AnyIndex<K, V>],
-}
-
-impl<K, V> AnyTable<K, V> for IndexedTable<K, V> {
-    fn get_name(&self) -> &'static str {
-        self.table.name
-    }
-}
-
-impl<K: Key, V: Data> IndexedTable<K, V> {
-    /// Creates a handle to the table called `name`.
-    pub const fn new(name: &'static str, indexes: &'static [&'static dyn AnyIndex<K, V>]) -> Self {
         Self {
-            table: Table::new(name),
-            indexes,
+            declaration: IndexDeclaration {
+                name,
+                identity: MODULE_IDENTITY_PLACEHOLDER,
+                is_listed: false,
+            },
+            source_location: Location::caller(),
+            function: compute_key,
         }
+    }
+
+    #[doc(hidden)]
+    pub const fn declare(mut index: Self, attribute: TableAttribute) -> Self {
+        index.declaration.is_listed = true;
+        if let Some(identity) = attribute.identity {
+            index.declaration.identity = identity;
+        }
+        index
     }
 
     #[doc(hidden)]
     pub const fn get_declaration(&self) -> Declaration {
-        self.table.get_declaration()
+        let key_types = [I::PART_TYPES, K::PART_TYPES];
+        Declaration::Table(self.declaration.name, key_types, <()>::TYPE)
     }
 
     #[doc(hidden)]
-    pub const fn is_indexed(&self) -> bool {
-        true
+    pub const fn get_row_declaration(&self) -> Declaration {
+        Declaration::ListedIndex(self.declaration.name)
+    }
+}
+
+/// The stored value is the identity, the phase's byte, and the last key that the phase has passed.
+struct Progress {
+    phase: Phase,
+    cursor: Vec<u8>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Complete,
+    /// Removes each entry that does not match its row.
+    Pruning,
+    /// Adds the entry of each row.
+    Filling,
+}
+
+impl Progress {
+    fn start_phase(phase: Phase) -> Self {
+        let cursor = Vec::new();
+        Self { phase, cursor }
+    }
+}
+
+impl<K: Key, V: Data> AnyIndex<K, V> {
+    /// Returns the stored key of the entry for a row.
+    pub(crate) fn encode_entry(&self, key: &K, value: &V) -> Vec<u8> {
+        let mut entry = encode_row_key(self.declaration.name, &());
+        self.function.encode_index_key(key, value, &mut entry);
+        key.encode_key(&mut entry);
+        entry
     }
 
-    /// Serves `contract deploy`. The argument is an optional stored row. The result is the table's
-    /// name, and each index's name with the key of that row's entry.
-    #[doc(hidden)]
-    pub fn describe_entries(&self) {
-        read_arguments(|mut input| {
-            let row: Option<(Vec<u8>, Vec<u8>)> = decode_argument(&mut input);
-            let row = row.and_then(|(row_key, value)| {
-                let key = K::decode_key(&mut row_key.get(self.table.name.len() + 1..)?)?;
-                Some((key, V::from_bytes(&value)?))
-            });
-            let entries = Vec::from_iter(self.indexes.iter().map(|index| {
-                let entry = row
-                    .as_ref()
-                    .map(|(key, value)| index.encode_entry(key, value));
-                (String::from(index.get_name()), entry)
-            }));
-            return_output((String::from(self.table.name), entries));
-        });
+    /// Returns the row that `entry` names, unless it is absent or `entry` has other types.
+    pub(crate) fn read_row(&self, table: &Table<K, V>, entry: &[u8]) -> Option<(K, V)> {
+        let mut parts = &entry[self.declaration.name.len() + 1..];
+        self.function.skip_index_key(&mut parts)?;
+        let key = decode_whole_key(parts)?;
+        let value = table.get(&key)?;
+        Some((key, value))
     }
 
-    /// Returns the value stored at `key`.
-    #[inline]
-    pub fn get(&self, key: &K) -> Option<V> {
-        self.table.get(key)
+    /// Returns whether the entries are exactly those of the rows. It writes nothing.
+    pub(crate) fn is_complete(&self, table: &Table<K, V>) -> bool {
+        let progress = self.read_progress(table);
+        (progress.unwrap_or_else(|| self.create_progress(table))).phase == Phase::Complete
     }
 
-    /// See [`Table::iter`].
-    pub fn iter(&self) -> Rows<K, V> {
-        self.table.iter()
+    /// Must precede a write of a row. Returns whether the index is complete.
+    pub(crate) fn prepare_write(&self, table: &Table<K, V>) -> bool {
+        self.load_progress(table).phase == Phase::Complete
     }
 
-    /// See [`Table::iter_prefix`].
-    pub fn iter_prefix(&self, prefix: &impl KeyPrefix<K>) -> Rows<K, V> {
-        self.table.iter_prefix(prefix)
-    }
-
-    /// Creates or replaces the row at `key`.
-    pub fn set(&self, key: &K, value: &V) {
-        let previous = self.table.get(key);
-        for index in self.indexes {
-            let entry = index.encode_entry(key, value);
-            let previous_entry = previous
-                .as_ref()
-                .map(|value| index.encode_entry(key, value));
-            if let Some(previous_entry) = previous_entry.filter(|previous| *previous != entry) {
-                remove_value(&previous_entry);
+    /// Continues the build, and subtracts each visited key from `step_count`. Writes maintain their
+    /// own entries meanwhile, so no key that a phase has passed needs another visit.
+    pub(crate) fn build(&self, table: &Table<K, V>, step_count: &mut u32) {
+        let mut progress = self.load_progress(table);
+        while progress.phase != Phase::Complete && *step_count > 0 {
+            *step_count -= 1;
+            self.run_build_step(table, &mut progress);
+            if progress.phase == Phase::Complete || *step_count == 0 {
+                self.write_progress(table, &progress);
             }
-            // An unchanged entry is written too, because the row can be older than the index.
-            write_value(&entry, &());
-        }
-        self.table.set(key, value);
-    }
-
-    /// Applies `modify` to the row at `key`, or to `V::default()`, and stores the result.
-    pub fn update<R>(&self, key: &K, modify: impl FnOnce(&mut V) -> R) -> R
-    where
-        V: Default,
-    {
-        self.update_or_else(key, V::default, modify)
-    }
-
-    /// Like [`update`](Self::update), with `create_value` called only if the row is absent.
-    pub fn update_or_else<R>(
-        &self,
-        key: &K,
-        create_value: impl FnOnce() -> V,
-        modify: impl FnOnce(&mut V) -> R,
-    ) -> R {
-        let mut value = self.table.get(key).unwrap_or_else(create_value);
-        let result = modify(&mut value);
-        self.set(key, &value);
-        result
-    }
-
-    /// Removes the row at `key`, if there is one.
-    pub fn remove(&self, key: &K) {
-        if let Some(value) = self.table.get(key) {
-            for index in self.indexes {
-                remove_value(&index.encode_entry(key, &value));
-            }
-            self.table.remove(key);
         }
     }
 
-    /// Iterates over all rows in the order of `index`, and in key order where that is equal.
-    pub fn iter_by<I: Key>(
-        &self,
-        index: &Index<K, V, I>,
-    ) -> impl DoubleEndedIterator<Item = (K, V)> + use<K, V, I> {
-        self.scan_index(index, self.encode_prefix(index, &()))
+    fn run_build_step(&self, table: &Table<K, V>, progress: &mut Progress) {
+        let (name, next_phase) = match progress.phase {
+            Phase::Pruning => (self.declaration.name, Phase::Filling),
+            _ => (table.name, Phase::Complete),
+        };
+        let cursor = (!progress.cursor.is_empty()).then_some(&progress.cursor[..]);
+        let Some(stored_key) = find_key::<false>(&encode_row_key(name, &()), cursor) else {
+            *progress = Progress::start_phase(next_phase);
+            return;
+        };
+        let encode_entry = |(key, value): (K, V)| self.encode_entry(&key, &value);
+        if progress.phase == Phase::Pruning {
+            if self.read_row(table, &stored_key).map(encode_entry).as_ref() != Some(&stored_key) {
+                remove_row(&stored_key);
+            }
+        } else if let Some(entry) = table.read_row(&stored_key).map(encode_entry)
+            && !has_row(&entry)
+        {
+            write_bytes(&entry, &[]);
+        }
+        progress.cursor = stored_key;
     }
 
-    /// Iterates in key order over the rows whose key in `index` is `index_key`.
-    pub fn find_by<I: Key>(
-        &self,
-        index: &Index<K, V, I>,
-        index_key: &I,
-    ) -> impl DoubleEndedIterator<Item = (K, V)> + use<K, V, I> {
-        self.scan_index(index, self.encode_prefix(index, index_key))
+    /// Returns the progress, after it has replaced that of another identity.
+    fn load_progress(&self, table: &Table<K, V>) -> Progress {
+        self.read_progress(table).unwrap_or_else(|| {
+            let progress = self.create_progress(table);
+            self.write_progress(table, &progress);
+            progress
+        })
     }
 
-    /// Like [`iter_by`](Self::iter_by), for the rows whose key in `index` starts with `prefix`.
-    pub fn iter_prefix_by<I: Key, P: KeyPrefix<I>>(
-        &self,
-        index: &Index<K, V, I>,
-        prefix: &P,
-    ) -> impl DoubleEndedIterator<Item = (K, V)> + use<K, V, I, P> {
-        self.scan_index(index, self.encode_prefix(index, prefix))
+    /// An index without rows and entries needs no build.
+    fn create_progress(&self, table: &Table<K, V>) -> Progress {
+        let is_empty = |name| find_key::<false>(&encode_row_key(name, &()), None).is_none();
+        Progress::start_phase(
+            match is_empty(table.name) && is_empty(self.declaration.name) {
+                true => Phase::Complete,
+                false => Phase::Pruning,
+            },
+        )
     }
 
-    fn encode_prefix<I: Key>(&self, index: &Index<K, V, I>, prefix: &impl Key) -> Vec<u8> {
-        assert!(
-            self.indexes
-                .iter()
-                .any(|other| other.get_name() == index.name),
-            "the index `{}` was not passed to `IndexedTable::new`",
-            index.name
-        );
-        index.get_entries().encode_row_key(prefix)
-    }
-
-    /// Skips the entries that do not match their rows, which code without this index left behind.
-    fn scan_index<I: Key>(
-        &self,
-        index: &Index<K, V, I>,
-        prefix: Vec<u8>,
-    ) -> impl DoubleEndedIterator<Item = (K, V)> + use<K, V, I> {
-        let table = Table::<K, V>::new(self.table.name);
-        let compute_key = index.compute_key;
-        index
-            .get_entries()
-            .scan_rows(prefix)
-            .filter_map(move |(EntryKey(index_key, key), ())| {
-                let value = table.get(&key)?;
-                let [stored, current] = [index_key, compute_key(&key, &value)].map(|index_key| {
-                    let mut bytes = Vec::new();
-                    index_key.encode_key(&mut bytes);
-                    bytes
-                });
-                (stored == current).then_some((key, value))
+    /// Returns `None` unless the stored progress is that of this identity.
+    fn read_progress(&self, table: &Table<K, V>) -> Option<Progress> {
+        read_bytes(&self.encode_progress_key(table), |bytes| {
+            let (tag, cursor) = bytes.strip_prefix(&self.read_identity())?.split_first()?;
+            let phases = [Phase::Complete, Phase::Pruning, Phase::Filling];
+            Some(Progress {
+                phase: *phases.get(usize::from(*tag))?,
+                cursor: cursor.to_vec(),
             })
+        })?
+    }
+
+    fn write_progress(&self, table: &Table<K, V>, progress: &Progress) {
+        let parts = [
+            &self.read_identity()[..],
+            &[progress.phase as u8],
+            &progress.cursor,
+        ];
+        write_bytes(&self.encode_progress_key(table), &parts.concat());
+    }
+
+    fn encode_progress_key(&self, table: &Table<K, V>) -> Vec<u8> {
+        let parts = [
+            PROGRESS_PREFIX,
+            table.name,
+            "\0",
+            self.declaration.name,
+            "\0",
+        ];
+        parts.concat().into_bytes()
+    }
+
+    /// The tools replace an identity in the built module, so the compiler must not inline its bytes.
+    fn read_identity(&self) -> IndexIdentity {
+        // SAFETY: the pointer comes from a reference.
+        unsafe { core::ptr::read_volatile(self.declaration.identity) }
     }
 }

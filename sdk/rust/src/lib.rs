@@ -43,12 +43,16 @@ mod error;
 mod expand;
 mod host;
 mod index;
+mod indexed_table;
+mod key;
 mod name;
 #[cfg(target_arch = "wasm32")]
 mod panic;
 mod random;
 #[cfg(target_arch = "wasm32")]
 mod runtime;
+mod scan;
+mod store;
 mod table;
 #[cfg(not(target_arch = "wasm32"))]
 pub mod testing;
@@ -62,20 +66,22 @@ pub use context::{
 pub use crypto::{compute_sha256, verify_ed25519};
 pub use data::Data;
 pub use error::{ContractError, OrOverflow, SdkError, abort, abort_overflow};
-pub use index::{AnyIndex, Index, IndexedTable};
+pub use index::{AnyIndex, Index, IndexFunction, IndexOf};
+pub use indexed_table::IndexedTable;
+pub use key::{Key, KeyPart, KeyPrefix};
 pub use meterchain_sdk_macros::{ContractError, Data, Event, action, table, view};
 pub use name::Name;
 pub use random::{
     Generator, Random, RevealStatus, RevealTicket, SeededGenerator, get_block_seed, reserve_fuel,
 };
-pub use table::{AnyTable, Key, KeyPart, KeyPrefix, Rows, Table};
+pub use table::{AnyTable, MissingTableAttribute, Rows, Table};
 
 #[doc(hidden)]
 pub use call::{ActionOutput, decode_argument, finish_arguments, read_arguments, return_output};
 #[doc(hidden)]
 pub use meterchain_sdk_macros::{__export, __keep_in_dependency};
 #[doc(hidden)]
-pub use {debug_log::write_log, view_guard::enter_view};
+pub use {debug_log::write_log, table::TableAttribute, view_guard::enter_view};
 
 /// Everything that a typical contract uses.
 pub mod prelude {

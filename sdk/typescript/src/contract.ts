@@ -1,5 +1,6 @@
 import { hex } from "@scure/base";
 
+import { mergeDefaults, removeAppendedFields, removeAppendedValues } from "./abi/appended-fields.js";
 import { encodeRowKey, encodeValue, parseKeyParts } from "./abi/encode.js";
 import { formatJson, parseValue } from "./abi/parse.js";
 import {
@@ -177,9 +178,7 @@ export class Contract<A extends Abi = Abi> {
   ): Promise<RowValue<A, Name> | undefined> {
     const table = getDeclaration(this.abi, "tables", tableName);
     const row = await this.#requestRow(table, key, false);
-    return "value" in row
-      ? (parseField(table.value, row.value, row.value_hex, tableName) as RowValue<A, Name>)
-      : undefined;
+    return "value" in row ? (parseRowValue(table, row) as RowValue<A, Name>) : undefined;
   }
 
   /** Like {@link getRow}, but proves the value or its absence against the root from `getStateRoot`. */
@@ -195,8 +194,10 @@ export class Contract<A extends Abi = Abi> {
       // Unlike the node's JSON, proven bytes have no field names that would reveal an upgrade.
       const { abi } = await this.#deployments.loadDeployment(this.name, UNORDERED);
       checkCompatibility(this.name, { ...abi, tables: [table] }, abi);
-      return verifyRowProof(await getStateRoot(height), this.name, table, key, proof) as
-        RowValue<A, Name> | undefined;
+      const deployed = getDeclaration(abi, "tables", tableName);
+      const defaults = mergeDefaults(this.abi, abi, table);
+      const row = verifyRowProof(await getStateRoot(height), this.name, deployed, key, proof, defaults);
+      return removeAppendedValues(row, table) as RowValue<A, Name> | undefined;
     });
   }
 
@@ -216,7 +217,7 @@ export class Contract<A extends Abi = Abi> {
       const page: RowPage = await this.#transport.requestAnyNode({ path: this.#getRowsPath(table), query });
       for (const row of page.rows) {
         const key = parseKeyParts(table, table.key.length === 1 ? [row.key] : row.key, true);
-        yield { key, value: parseField(table.value, row.value, row.value_hex, tableName) } as Row<A, Name>;
+        yield { key, value: parseRowValue(table, row) } as Row<A, Name>;
       }
       remainingCount -= page.rows.length;
       cursor = page.next_cursor;
@@ -242,11 +243,13 @@ export class Contract<A extends Abi = Abi> {
   }
 }
 
-/** Throws unless `deployed` has every action, table and event of `expected`, unchanged. */
+/** Throws unless `deployed` has every action, table and event of `expected`, unchanged but for appended fields of rows. */
 export function checkCompatibility(contract: string, expected: Abi, deployed: Abi): void {
   for (const section of SECTIONS) {
     for (const declaration of expected[section]) {
-      const actual = deployed[section].find(({ name }) => name === declaration.name);
+      let actual = deployed[section].find(({ name }) => name === declaration.name);
+      if (actual && "key" in actual && "key" in declaration)
+        actual = removeAppendedFields(deployed, actual, declaration);
       if (formatSorted(actual) !== formatSorted(declaration)) {
         throw new AbiError(
           `the deployed ABI differs in ${section}.${declaration.name}; run \`meterchain contract query ${contract} --typescript\` again`,
@@ -262,6 +265,10 @@ function formatSorted(declaration: unknown): string {
       ? Object.fromEntries(Object.entries(value).sort(([left], [right]) => (left < right ? -1 : 1)))
       : value,
   );
+}
+
+function parseRowValue(table: AbiTable, { value, value_hex }: Partial<JsonRow>): unknown {
+  return parseField(table.value, removeAppendedValues(value, table), value_hex, table.name);
 }
 
 /** A node sends `undecodedHex` beside a null `value` if the bytes do not match the ABI. */

@@ -5,10 +5,10 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 
-import { decodeValue } from "./abi/decode.js";
+import { decodeRow } from "./abi/decode.js";
 import { encodeRowKey, encodeValue } from "./abi/encode.js";
 import { parseValue } from "./abi/parse.js";
-import type { AbiTable } from "./abi/schema.js";
+import type { Abi, AbiTable } from "./abi/schema.js";
 import { decodeAccount } from "./account.js";
 import { MeterchainError } from "./errors.js";
 import type { AccountRecord, Proof } from "./models.js";
@@ -31,13 +31,17 @@ export function verifyAccountProof(stateRoot: string, name: string, proof: Proof
   return bytes && decodeAccount(bytes);
 }
 
-/** Returns the row's value under `stateRoot`, or undefined if it is proven absent. Throws `invalid_proof`. */
+/**
+ * Returns the row's value under `stateRoot`, or undefined if it is proven absent. Throws `invalid_proof`.
+ * A row that is older than one of its fields needs the ABI's `defaults`.
+ */
 export function verifyRowProof(
   stateRoot: string,
   contract: string,
   table: AbiTable,
   key: unknown,
   proof: Proof,
+  defaults?: Abi["defaults"],
 ): unknown {
   const stateKey = concatBytes(
     ROW_PREFIX,
@@ -45,7 +49,7 @@ export function verifyRowProof(
     encodeRowKey(table, key),
   );
   const bytes = verifyProof(stateRoot, stateKey, proof);
-  return bytes ? decodeValue(table.value, bytes) : undefined;
+  return bytes ? decodeRow(table, bytes, defaults) : undefined;
 }
 
 function verifyProof(stateRoot: string, stateKey: Uint8Array, proof: Proof): Uint8Array | null {

@@ -100,11 +100,17 @@ const SOURCE = `(module
   (@custom "meterchain.abi" ${JSON.stringify(JSON.stringify(ABI))}))`;
 
 /** Deploys or upgrades `account` with the WebAssembly text `source`, and waits until the code is active. */
-export async function deploySource(devnet: Devnet, account: string, source: string): Promise<void> {
+export async function deploySource(
+  devnet: Devnet,
+  account: string,
+  source: string,
+  allowedChanges: string[] = [],
+): Promise<void> {
   const module = (await loadWabt()).parseWat(`${account}.wat`, source, { annotations: true });
   await writeFile(join(devnet.directory, `${account}.wasm`), module.toBinary({}).buffer);
+  const overrides = allowedChanges.map((change) => ` --allow ${change}`).join("");
   await devnet.runCommand(
-    `contract deploy --force --module ${account}.wasm --account ${account} --url ${devnet.getUrl()}`,
+    `contract deploy --module ${account}.wasm --account ${account} --url ${devnet.getUrl()}${overrides}`,
   );
 }
 

@@ -25,7 +25,7 @@ function deployGame(variants: string[]): Promise<void> {
     (memory 1)
     (func (export "play") (call $set_return_value (i32.const 0) (call $read_args (i32.const 0) (i32.const 1))))
     (@custom "meterchain.abi" ${JSON.stringify(JSON.stringify(abi))}))`;
-  return deploySource(devnet, "game", source);
+  return deploySource(devnet, "game", source, ["action:play", "return-value:play"]);
 }
 
 test("a call that was signed before an upgrade keeps its meaning or is refused", async () => {

@@ -4,11 +4,8 @@ use proptest::test_runner::RngSeed;
 use serde_json::json;
 
 fn create_table() -> Table {
-    Table {
-        name: "items".into(),
-        key: vec![Type::Name, Type::I32, Type::Bool],
-        value: Type::U8,
-    }
+    let key = [Type::Name, Type::I32, Type::Bool];
+    serde_json::from_value(json!({ "name": "items", "key": key, "value": "u8" })).unwrap()
 }
 
 proptest! {
@@ -31,7 +28,8 @@ proptest! {
         left in ("[\\x00-\\x02,é]{0,3}", any::<u8>()),
         right in ("[\\x00-\\x02,é]{0,3}", any::<u8>()),
     ) {
-        let table = Table { key: vec![Type::String, Type::U8], ..create_table() };
+        let mut table = create_table();
+        table.key = vec![Type::String, Type::U8];
         let left_bytes = table.encode_key(&table.parse_key_parts(&json!(left).to_string()).into()).unwrap();
         let right_bytes = table.encode_key(&json!(right)).unwrap();
         prop_assert_eq!(left_bytes.cmp(&right_bytes), left.cmp(&right));

@@ -4,6 +4,7 @@ mod compatibility;
 mod composite_types;
 mod keys;
 mod parsing;
+mod table_details;
 mod topics;
 mod values;
 

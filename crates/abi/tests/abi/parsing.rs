@@ -14,6 +14,7 @@ fn sdk_fragments_merge_into_one_document() {
         [
             "battle",
             "buy_chest",
+            "claim_coins",
             "open_chest",
             "open_pack",
             "raid",

@@ -35,7 +35,7 @@ fn encode_event(code: &[u8]) -> Vec<u8> {
 #[test]
 fn topics_are_the_distinct_values_of_marked_fields() {
     let abi = create_abi(r#"{"matched":["players"]}{"matched":["table","code"]}"#);
-    abi.check_topics().unwrap();
+    abi.check_sections().unwrap();
     let topics = abi.list_topics("matched", &encode_event(&[0xab, 1]));
     assert_eq!(topics, ["77", "ab01", "ann", "bob"]);
     let topics = abi.list_topics("matched", &encode_event(&[0; 65]));
@@ -84,7 +84,7 @@ fn invalid_topics_leave_the_abi_valid() {
         r#"{"matched":["pair"]}"#,
     ] {
         let abi = create_abi(topics);
-        assert!(abi.check_topics().is_err(), "{topics}");
+        assert!(abi.check_sections().is_err(), "{topics}");
         assert!(abi.list_topics("matched", &encode_event(&[])).is_empty());
     }
 }

@@ -5,7 +5,7 @@ use meterchain_abi::ExactJson;
 use meterchain_types::{AbiFingerprint, Name, SystemAction, SystemRequest, TransactionOptions};
 
 use crate::output::{Output, print_json};
-use crate::preflight::check_new_points;
+use crate::preflight::{Overrides, check_new_points};
 use crate::submit::{Call, Checks, SubmitOptions};
 
 #[derive(clap::Args)]
@@ -85,7 +85,15 @@ impl CallOptions {
             .await?;
         match self.submit.prepare {
             Some(_) => Ok(()),
-            None => super::finish_deployment(&network, &call, false).await,
+            None => {
+                super::finish_deployment(
+                    &network,
+                    &call,
+                    &Overrides::default(),
+                    Some(&self.submit.keys),
+                )
+                .await
+            }
         }
     }
 }

@@ -8,15 +8,17 @@ use meterchain_client::{
     ChainInfo, Client, ContractInfo, DEFAULT_LIFETIME_SLOTS, TransactionResult,
 };
 use meterchain_crypto::{derive_devnet_key, sign_transaction};
-use meterchain_types::{AccountKey, Hash, Name, SLOT_DURATION_US, SystemAction, decimal};
+use meterchain_types::{AccountKey, Hash, Name, Rules, SLOT_DURATION_US, SystemAction, decimal};
+use meterchain_vm::validate_module;
 use serde::Deserialize;
 use serde_json::json;
 
+use super::build_indexes::build_indexes;
 use super::module::{check_deployed_module, read_module};
 use super::project::Project;
-use crate::options::Network;
+use crate::options::{KeyOptions, Network};
 use crate::output::Output;
-use crate::preflight::check_activated_upgrade;
+use crate::preflight::{Overrides, check_activated_upgrade, replace_reused_identities};
 use crate::submit::{Call, Checks, SubmitOptions};
 
 const DEVNET_QUOTA_BYTES: u64 = 1 << 30;
@@ -34,9 +36,8 @@ pub struct DeployOptions {
     /// The contract's account; on a devnet it is created if missing [default: the module's name]
     #[arg(long, value_name = "NAME")]
     account: Option<Name>,
-    /// Allows an upgrade that reinterprets stored rows or pending arguments
-    #[arg(long)]
-    force: bool,
+    #[command(flatten)]
+    overrides: Overrides,
     #[command(flatten)]
     submit: SubmitOptions,
 }
@@ -63,30 +64,63 @@ impl DeployOptions {
             .account
             .or(file_name)
             .context("the module's name is not an account name; pass --account NAME")?;
-        let code = read_module(&path)?;
+        let mut code = read_module(&path)?;
         let is_sent = self.submit.prepare.is_none();
         // `execute_call` repeats this, but only after the account is set up.
         check_deployed_module(chain.protocol_version, &code)?;
         if is_sent && chain.is_devnet {
             set_up_devnet_account(&network, account).await?;
         }
+        replace_reused_identities(&network, account, &mut code).await?;
+        wait_for_deployment_interval(&network.client, &chain, account, &code).await?;
         let action = SystemAction::Deploy { code };
         self.submit
             .execute_call(
                 &network,
                 Call::system(account, &action),
                 Checks {
-                    is_forced: self.force,
+                    overrides: self.overrides.clone(),
                     ..Checks::default()
                 },
                 output,
             )
             .await?;
         if is_sent {
-            finish_deployment(&network, &Call::system(account, &action), self.force).await?;
+            let call = Call::system(account, &action);
+            finish_deployment(&network, &call, &self.overrides, Some(&self.submit.keys)).await?;
         }
         Ok(())
     }
+}
+
+/// Waits until `code` no longer follows the previous deployment of `contract` too soon.
+async fn wait_for_deployment_interval(
+    client: &Client,
+    chain: &ChainInfo,
+    contract: Name,
+    code: &[u8],
+) -> Result<()> {
+    let rules = Rules::find(chain.protocol_version).unwrap_or(Rules::LATEST);
+    let interval_slots = validate_module(rules, code)?.deployment_interval_slots;
+    let is_too_soon = |deployed: ContractInfo| {
+        deployed.versions.last().is_some_and(|latest| {
+            let slot =
+                (latest.activation_slot).saturating_sub(chain.parameters.deployment_delay_slots);
+            deployed.slot + 1 < slot + interval_slots
+        })
+    };
+    // The count also bounds the wait if the delay has changed since that deployment.
+    for _ in 0..=interval_slots {
+        if !client
+            .find_contract(contract)
+            .await?
+            .is_some_and(is_too_soon)
+        {
+            break;
+        }
+        tokio::time::sleep(Duration::from_micros(SLOT_DURATION_US)).await;
+    }
+    Ok(())
 }
 
 /// Does what the operator of a real network does before an account's first deployment.
@@ -156,9 +190,14 @@ async fn run_operator_actions(network: &Network, actions: &[SystemAction]) -> Re
 }
 
 /// If `call` is a deployment, which must be final, waits for its activation and checks it again,
-/// because the previous code has run until then.
-pub async fn finish_deployment(network: &Network, call: &Call, is_forced: bool) -> Result<()> {
-    finish_deployment_unless_replaced(network, call, is_forced, None).await
+/// because the previous code has run until then. Then it builds the indexes, if it has the `keys`.
+pub async fn finish_deployment(
+    network: &Network,
+    call: &Call,
+    overrides: &Overrides,
+    keys: Option<&KeyOptions>,
+) -> Result<()> {
+    finish_deployment_unless_replaced(network, call, overrides, keys, None).await
 }
 
 /// Like [`finish_deployment`], but with the `receipt_height` of `call`, it also succeeds once a later
@@ -166,16 +205,24 @@ pub async fn finish_deployment(network: &Network, call: &Call, is_forced: bool) 
 pub async fn finish_deployment_unless_replaced(
     network: &Network,
     call: &Call,
-    is_forced: bool,
+    overrides: &Overrides,
+    keys: Option<&KeyOptions>,
     receipt_height: Option<u64>,
 ) -> Result<()> {
     if let Some(SystemAction::Deploy { code }) = call.decode_system_action() {
         let code_hash = Hash::of_bytes(&code);
         let deployed =
             wait_until_active(&network.client, call.sender, code_hash, receipt_height).await?;
-        if !is_forced && deployed.code_hash == Some(code_hash) {
-            (check_activated_upgrade(&network.client, &deployed, &code).await)
-                .context("the deployment is active, but checking it again failed")?;
+        if deployed.code_hash == Some(code_hash) {
+            // The check comes first, because a node keeps the state before the activation only briefly.
+            let verdict =
+                check_activated_upgrade(&network.client, &deployed, &code, overrides).await;
+            let build = build_indexes(network, &deployed, &code, call.sender, keys).await;
+            if let (Err(_), Err(error)) = (&verdict, &build) {
+                tracing::error!("{error:#}");
+            }
+            verdict.context("the deployment is active, but checking it again failed")?;
+            build.context("the deployment is active")?;
         }
     }
     Ok(())

@@ -1,9 +1,11 @@
 //! `meterchain contract`: from a new project to a deployed contract.
 
+mod build_indexes;
 mod call;
 mod deploy;
 mod draw_paths;
 mod harness;
+mod index_identity;
 mod module;
 mod project;
 mod query;
@@ -20,7 +22,7 @@ use serde_json::json;
 pub use self::deploy::{
     finish_deployment, finish_deployment_unless_replaced, is_recent_deployment,
 };
-pub use self::harness::Sandbox;
+pub use self::index_identity::replace_identity;
 pub use self::module::{check_deployed_module, check_overflow_protection};
 use self::project::Project;
 use crate::delegation::PauseCommand;
@@ -48,8 +50,10 @@ pub enum ContractCommand {
         /// Arguments for `cargo test`, such as a name filter
         cargo_arguments: Vec<String>,
     },
-    /// Builds the project, deploys or upgrades it, and waits until the code is active
+    /// Builds the project, deploys or upgrades it, waits until the code is active, and builds its indexes
     Deploy(deploy::DeployOptions),
+    /// Continues the build of new and changed indexes, which refuse reads until they are complete
+    BuildIndexes(build_indexes::BuildIndexesOptions),
     /// Sends an action and waits until it is final
     Call(call::CallOptions),
     /// Prints the result of a view, which needs no sender and costs nothing
@@ -92,6 +96,7 @@ impl ContractCommand {
                 output.print_result(&json!({ "passed": true }), "the tests passed")
             }
             Self::Deploy(options) => block_on(options.run(output)),
+            Self::BuildIndexes(options) => block_on(options.run(output)),
             Self::Call(options) => block_on(options.run(output)),
             Self::View(options) => block_on(options.run(output)),
             Self::Pause(command) => block_on(command.run(output)),

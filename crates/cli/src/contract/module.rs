@@ -9,21 +9,24 @@ use meterchain_types::Rules;
 use wasmparser::{Operator, Parser, Payload};
 
 use super::draw_paths::check_draw_paths;
+use super::index_identity::{check_module_identity, insert_module_identity};
 use super::toolchain::STACK_BYTES;
 
 /// Reads a module, and checks that some protocol version accepts it, that it has a valid ABI,
-/// that it does not wrap and that no call in it cancels a draw.
+/// that it does not wrap and that no call in it cancels a draw. Its indexes get their identities.
 pub fn read_module(path: &Path) -> Result<Vec<u8>> {
-    let code = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mut code =
+        std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let describe_failure = || format!("{} is not a valid contract", path.display());
     // Neither version's limits include the other's.
     let is_valid = |rules: &Rules| meterchain_vm::validate_module(rules, &code).is_ok();
     if !Rules::ALL.into_iter().any(is_valid) {
         meterchain_vm::validate_module(Rules::LATEST, &code).with_context(describe_failure)?;
     }
-    (Abi::from_wasm(&code).and_then(|abi| abi.check_topics())).with_context(describe_failure)?;
+    (Abi::from_wasm(&code).and_then(|abi| abi.check_sections())).with_context(describe_failure)?;
     check_overflow_protection(&code).with_context(describe_failure)?;
     check_draw_paths(Rules::LATEST, &code).with_context(describe_failure)?;
+    insert_module_identity(&mut code).with_context(describe_failure)?;
     Ok(code)
 }
 
@@ -36,9 +39,10 @@ pub fn check_deployed_module(protocol_version: u32, code: &[u8]) -> Result<()> {
         )
     })?;
     if let Ok(abi) = Abi::from_wasm(code) {
-        abi.check_topics()?;
+        abi.check_sections()?;
     }
     check_overflow_protection(code)?;
+    check_module_identity(code)?;
     check_draw_paths(rules, code)
 }
 

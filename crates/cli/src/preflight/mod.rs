@@ -1,25 +1,31 @@
 //! Checks of actions that are valid on the chain, but would halt it, lock an account or corrupt a
 //! contract's rows. They run before a transaction is simulated, prepared or sent.
 
+mod deployments;
 mod epoch;
-mod indexes;
 mod keys;
 mod maps;
+mod overrides;
 pub mod replaced_state;
-mod sample_values;
+mod reused_identities;
 mod upgrade;
 
 use meterchain_types::{Name, SystemAction};
 
 pub use self::keys::check_new_points;
+pub use self::overrides::{Change, Overrides};
+pub use self::reused_identities::replace_reused_identities;
 pub use self::upgrade::check_activated_upgrade;
 use crate::contract::check_deployed_module;
 use crate::options::Network;
 use crate::submit::Call;
 
-/// Checks `call` against the chain's present state. `is_forced` skips the checks that an operator
-/// can have a reason to overrule.
-pub async fn check_call(network: &Network, call: &Call, is_forced: bool) -> anyhow::Result<()> {
+/// Checks `call` against the chain's present state.
+pub async fn check_call(
+    network: &Network,
+    call: &Call,
+    overrides: &Overrides,
+) -> anyhow::Result<()> {
     let Some(action) = call.decode_system_action() else {
         return Ok(());
     };
@@ -27,9 +33,7 @@ pub async fn check_call(network: &Network, call: &Call, is_forced: bool) -> anyh
     match &action {
         SystemAction::Deploy { code } => {
             check_deployed_module(network.client.get_chain().await?.protocol_version, code)?;
-            if !is_forced {
-                upgrade::check_upgrade(network, call.sender, code).await?;
-            }
+            upgrade::check_upgrade(network, call.sender, code, overrides).await?;
         }
         SystemAction::ScheduleEpoch {
             activation_height,
@@ -45,7 +49,7 @@ pub async fn check_call(network: &Network, call: &Call, is_forced: bool) -> anyh
             ..
         } if call.sender == Name::OPERATOR => {
             let chain = epoch::check_activation(network, *activation_height).await?;
-            if !is_forced {
+            if !overrides.is_epoch_forced {
                 crate::parameters::check_usability(parameters, &chain.parameters)?;
                 epoch::check_producers(network, &chain, producers, *protocol_version).await?;
             }

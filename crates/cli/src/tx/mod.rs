@@ -16,6 +16,7 @@ use meterchain_types::{CallId, TransactionId};
 pub use self::pending_ids::log_pending_ids_on_signal;
 use crate::options::NetworkOptions;
 use crate::output::{Output, print_json};
+use crate::preflight::Overrides;
 use crate::prepared_transaction::PreparedTransaction;
 
 #[derive(clap::Subcommand)]
@@ -25,9 +26,8 @@ pub enum TxCommand {
     Sign(sign::SignOptions),
     /// Sends the output of `tx sign` from stdin, and writes each result once it is final
     Send {
-        /// Has the effect of --force in `contract deploy` on each deployment
-        #[arg(long)]
-        force: bool,
+        #[command(flatten)]
+        overrides: Overrides,
         #[command(flatten)]
         network: NetworkOptions,
     },
@@ -65,9 +65,11 @@ pub enum TxCommand {
         /// The transaction file, or several copies with different signatures
         #[arg(value_name = "FILE", required = true)]
         paths: Vec<PathBuf>,
-        /// Has the effect of --force in the command that prepared it; a stale file is still refused
+        /// Has the effect of --force in `epoch schedule`; a stale file is still refused
         #[arg(long)]
         force: bool,
+        #[command(flatten)]
+        overrides: Overrides,
         #[command(flatten)]
         network: NetworkOptions,
     },
@@ -89,8 +91,8 @@ impl TxCommand {
         match self {
             Self::Sign(options) => options.run(output).await,
             Self::Replay(options) => options.run(output).await,
-            Self::Send { force, network } => {
-                send::send_transactions(&network.connect().await?, force, output).await
+            Self::Send { overrides, network } => {
+                send::send_transactions(&network.connect().await?, &overrides, output).await
             }
             Self::ListOwed(options) => options.run(output).await,
             Self::Retry(options) => options.run(output).await,
@@ -109,10 +111,12 @@ impl TxCommand {
             Self::Submit {
                 paths,
                 force,
+                mut overrides,
                 network,
             } => {
+                overrides.is_epoch_forced = force;
                 PreparedTransaction::load_copies(&paths)?
-                    .submit(&network.connect().await?, force, output)
+                    .submit(&network.connect().await?, overrides, output)
                     .await
             }
         }

@@ -16,7 +16,7 @@ use super::pending_ids;
 use crate::contract::{finish_deployment_unless_replaced, is_recent_deployment};
 use crate::options::Network;
 use crate::output::Output;
-use crate::preflight::check_call;
+use crate::preflight::{Overrides, check_call};
 use crate::submit::Call;
 
 /// Limits the waits for a deployment that start after the last batch. Earlier ones are unlimited.
@@ -68,15 +68,15 @@ impl ResultCounts {
 /// Submits the transactions on stdin and writes each one's result, in order, also if a later line fails.
 pub async fn send_transactions(
     network: &Network,
-    is_forced: bool,
+    overrides: &Overrides,
     output: Output,
 ) -> anyhow::Result<()> {
     let (mut writer, mut counts) = (LineWriter::new(output), ResultCounts::default());
     // Later lines would expire during a wait for an activation, so it runs beside them.
     let (sender, receiver) = unbounded_channel();
     let result = match tokio::join!(
-        send_batches(network, is_forced, &mut writer, &mut counts, sender),
-        wait_for_deployments(network, receiver, is_forced),
+        send_batches(network, overrides, &mut writer, &mut counts, sender),
+        wait_for_deployments(network, receiver, overrides),
     ) {
         (Err(error), Err(wait_error)) => Err(anyhow!("{error:#}\n{wait_error:#}")),
         (result, wait_result) => result.and(wait_result),
@@ -93,7 +93,7 @@ pub async fn send_transactions(
 async fn check_deployment(
     network: &Network,
     transaction: &SignedTransaction,
-    is_forced: bool,
+    overrides: &Overrides,
 ) -> anyhow::Result<Option<Call>> {
     let (client, call) = (&network.client, Call::from_transaction(transaction.body()));
     if !matches!(
@@ -102,7 +102,7 @@ async fn check_deployment(
     ) {
         return Ok(None);
     }
-    let verdict = check_call(network, &call, is_forced).await;
+    let verdict = check_call(network, &call, overrides).await;
     // Sending a final transaction only reports its receipt. If the lookup fails, every check applies.
     let path = format!("/v1/transactions/{}", transaction.id());
     if (client.get_json::<TransactionResult>(&path).await)
@@ -116,7 +116,7 @@ async fn check_deployment(
 
 async fn send_batches(
     network: &Network,
-    is_forced: bool,
+    overrides: &Overrides,
     writer: &mut LineWriter<TransactionResult>,
     counts: &mut ResultCounts,
     executed_deployments: UnboundedSender<ExecutedDeployment>,
@@ -138,7 +138,7 @@ async fn send_batches(
             let transaction: SignedTransaction = line
                 .and_then(|line| Ok(decode(&STANDARD.decode(line.transaction)?)?))
                 .with_context(describe_line)?;
-            let deployment = check_deployment(network, &transaction, is_forced).await;
+            let deployment = check_deployment(network, &transaction, overrides).await;
             let deployment = deployment.with_context(describe_line)?;
             if let Some(call) = deployment {
                 deployments.push((transactions.len(), line_number, call));
@@ -182,7 +182,7 @@ async fn send_batches(
 async fn wait_for_deployments(
     network: &Network,
     mut deployments: UnboundedReceiver<ExecutedDeployment>,
-    is_forced: bool,
+    overrides: &Overrides,
 ) -> anyhow::Result<()> {
     let mut first_result = Ok(());
     while let Some(ExecutedDeployment {
@@ -194,7 +194,8 @@ async fn wait_for_deployments(
         let mut final_attempt_count = 0;
         let result = loop {
             final_attempt_count += u32::from(deployments.is_closed());
-            match finish_deployment_unless_replaced(network, &call, is_forced, receipt_height).await
+            match finish_deployment_unless_replaced(network, &call, overrides, None, receipt_height)
+                .await
             {
                 Err(error) if is_transient(&error) && final_attempt_count < MAX_FINAL_ATTEMPTS => {
                     tokio::time::sleep(RETRY_DELAY).await

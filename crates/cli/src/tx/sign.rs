@@ -20,7 +20,7 @@ use super::json_lines::{LineReader, LineWriter};
 use crate::options::{KeyOptions, Network, NetworkOptions};
 use crate::output::Output;
 use crate::preflight::replaced_state::{BaseReader, attach_account_base};
-use crate::preflight::{check_call, check_new_points};
+use crate::preflight::{Overrides, check_call, check_new_points};
 use crate::submit::Call;
 
 const BATCH_LINE_COUNT: usize = 4_096;
@@ -36,6 +36,8 @@ pub struct SignOptions {
     network: NetworkOptions,
     #[command(flatten)]
     keys: KeyOptions,
+    #[command(flatten)]
+    overrides: Overrides,
 }
 
 #[derive(Deserialize)]
@@ -73,6 +75,7 @@ impl SignOptions {
             accepts_fingerprints: None,
             network,
             abis: BTreeMap::new(),
+            overrides: self.overrides,
         };
         let (mut reader, mut writer) = (LineReader::from_stdin(), LineWriter::new(output));
         while let Some(lines) = reader.read_batch(BATCH_LINE_COUNT) {
@@ -112,6 +115,7 @@ struct EncodedRequest {
 }
 
 struct RequestEncoder {
+    overrides: Overrides,
     network: Network,
     /// Asked again with each ABI while it is false, because the chain can leave protocol version 1.
     accepts_fingerprints: Option<bool>,
@@ -199,7 +203,7 @@ impl RequestEncoder {
         let needs_base = match call.decode_system_action().filter(|_| is_checked) {
             Some(SystemAction::Deploy { .. }) => {
                 call = attach_account_base(&self.network, call).await?;
-                check_call(&self.network, &call, false).await?;
+                check_call(&self.network, &call, &self.overrides).await?;
                 false
             }
             None => false,

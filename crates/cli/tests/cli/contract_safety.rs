@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 
 use crate::contract::{create_offline_command, run_offline, run_to_completion};
 use crate::support::{Completion, TestDevnet, Workspace};
+use crate::upgrade_checks::{deploy_source, start_contract_devnet};
 
 const PRELUDE: &str = "#![no_std]\nuse meterchain_sdk::prelude::*;\n";
 const PLAIN_MODULE: &str = "target/wasm32-unknown-unknown/release/contract.wasm";
@@ -115,7 +116,7 @@ fn no_build_wraps_and_dependencies_can_use_std() {
     run_plain_cargo(&devnet, "game", Some("")).expect_success();
     devnet
         .run_command(&format!(
-            "contract deploy --devnet net --account plain --module {PLAIN_MODULE} --force"
+            "contract deploy --devnet net --account plain --module {PLAIN_MODULE}"
         ))
         .expect_failure("arithmetic can wrap");
 }
@@ -351,10 +352,17 @@ fn upgrade_that_reinterprets_bytes_is_refused() {
     deploy_version(None, "Heal, Flee, Surrender", "").expect_success();
     deploy_version(swapped, "Heal, Flee, Surrender", "").expect_failure(row_change);
 
-    // A forced upgrade still does not misread what was signed before it.
+    // An overridden upgrade still does not misread what was signed before it.
     let request = json!({ "sender": "player0", "contract": "quest", "action": "act", "args": { "choice": "heal" }, "max_cpu_us": 5_000, "expiry_slot": devnet.get_json("p0", "/v1/status")["final_slot"].as_u64().unwrap() + 590 });
     let signed = devnet.sign_requests(&[request]);
-    deploy_version(swapped, "Surrender, Heal", "--force").expect_success();
+    let options = "--allow action:act --allow return-value:act";
+    deploy_version(swapped, "Surrender, Heal", options).expect_failure(row_change);
+    deploy_version(
+        swapped,
+        "Surrender, Heal",
+        &format!("{options} --allow table:heroes"),
+    )
+    .expect_success();
     let results = devnet.submit_signed("p0", &signed, "?wait=final");
     assert!(
         results[0].to_string().contains("abi_mismatch"),
@@ -363,83 +371,109 @@ fn upgrade_that_reinterprets_bytes_is_refused() {
 }
 
 #[test]
-fn upgrade_that_breaks_an_index_or_past_events_is_refused() {
-    let devnet = TestDevnet::start("--producers 1 --accounts 1");
-    devnet.run_json("epoch schedule --set deployment_delay_slots=1 --devnet net");
-    devnet.run_json("contract new quest");
-    let deploy_version = |index: Option<(&str, &str)>, event_fields: &str, options: &str| {
-        let tables = match index {
-            None => r#"#[table] const SCORES: Table<Name, u64> = Table::new("scores");"#.into(),
-            Some((name, rank)) => format!(
-                r#"#[table] const SCORES: IndexedTable<Name, u64> = IndexedTable::new("scores", &[&INDEX]);
-                   #[table] const INDEX: Index<Name, u64, u64> = Index::new("{name}", |_, score| compute_rank(*score));
-                   fn compute_rank(score: u64) -> u64 {{ {rank} }}"#
-            ),
-        };
-        let source = format!(
-            "{tables} #[derive(Event)] pub struct Scored {{ {event_fields} }}
-             #[action] pub fn set_score(score: u64) {{ SCORES.set(&get_sender(), &score) }}"
-        );
-        write_source(&devnet, "quest", &source);
-        run_offline(
-            &devnet,
-            "quest",
-            &format!("contract deploy --devnet ../net {options}"),
-        )
+fn upgrade_that_breaks_past_events_is_refused() {
+    let devnet = start_contract_devnet("");
+    let deploy_event = |fields: &str, options| {
+        let source = format!("#[derive(Event)] pub struct Scored {{ {fields} }}");
+        deploy_source(&devnet, &source, options)
     };
-    let set_score = || {
-        devnet
-            .run_json(r#"contract call --devnet net --sender player0 quest set_score {"score":7}"#)
-    };
-    let (fields, missing_entry) = ("score: u64", r#"no entry for the row "player0" of scores"#);
-    deploy_version(Some(("by_score", "score")), fields, "").expect_success();
-    set_score();
-    deploy_version(Some(("by_score", "score")), "score: u64, bonus: u8", "")
+    deploy_event("score: u64", "").expect_success();
+    let fields = "score: u64, #[data(default)] bonus: u8";
+    deploy_event(fields, "")
         .expect_failure("event scored: {score:u64} became {score:u64,bonus:u8}");
-    deploy_version(Some(("by_score", "u64::MAX - score")), fields, "")
-        .expect_failure(missing_entry);
-    deploy_version(Some(("by_rank", "score")), fields, "").expect_failure(missing_entry);
-    devnet.run_json("contract pause quest --devnet net");
-    deploy_version(Some(("by_score", "score.min(100)")), fields, "").expect_success();
-    devnet.run_json("contract resume quest --devnet net");
-    deploy_version(None, fields, "").expect_success();
-    deploy_version(Some(("by_score", "score")), fields, "")
-        .expect_failure("index by_score: a version without it may have changed rows");
-
-    deploy_version(Some(("by_rank", "score")), fields, "--force").expect_success();
-    set_score();
-    devnet.run_json("contract pause quest --devnet net");
-    deploy_version(Some(("by_rank", "score.min(100)")), fields, "").expect_success();
+    deploy_event(fields, "--allow event:scored").expect_success();
 }
 
 #[test]
-fn module_does_not_build_if_its_abi_would_lack_an_event_or_an_index() {
+fn module_does_not_build_if_its_declarations_collide_or_are_missing() {
+    let workspace = Workspace::new();
+    workspace.run_json("contract new game");
+    let declare_table = |name: &str, index: &str| {
+        format!(
+            r#"#[table] const {name}: IndexedTable<u8, u8> = IndexedTable::new("{name}", &[&{index}]);"#
+        )
+    };
+    let declare_index = |constant: &str, name: &str| {
+        format!(r#"const {constant}: Index<u8, u8, u8> = Index::new("{name}", |_, level| *level);"#)
+    };
+    let heroes = declare_table("HEROES", "LEVELS") + &declare_index("LEVELS", "by_level");
+    let declare_row = |fields: &str| {
+        format!(
+            r#"#[derive(Data, Default)] struct Stats {{ luck: u8 }} #[derive(Data)] struct Hero {{ {fields} }}
+               #[table] const HEROES: Table<u8, Hero> = Table::new("heroes");"#
+        )
+    };
+    for (source, expected) in [
+        (
+            r#"type Scores = IndexedTable<u8, u8>; #[table] const SCORES: Scores = Scores::new("scores", &[]);"#.into(),
+            "without a path or an alias",
+        ),
+        (r#"pub const SCORES: Table<u8, u8> = Table::new("scores");"#.into(), "MissingTableAttribute"),
+        (
+            heroes.clone() + &declare_table("PETS", "OTHER") + &declare_index("OTHER", "by_level"),
+            "index `by_level` is declared twice",
+        ),
+        (heroes.clone() + &declare_table("PETS", "LEVELS"), "index `by_level` is declared twice"),
+        (
+            declare_table("PETS", "OTHER") + &declare_index("OTHER", "PETS"),
+            "index `PETS` has the name of another table",
+        ),
+        (heroes + "#[table]" + &declare_index("OTHER", "by_rank"), "index `by_rank` belongs to no table"),
+        (declare_row("#[data(default)] gold: u8, level: u8"), "needs a default too"),
+        (declare_row("#[data(default)] stats: Stats"), "cannot hold the `Default` of a struct"),
+    ] {
+        write_source(&workspace, "game", &source);
+        run_offline(&workspace, "game", "contract build").expect_failure(expected);
+    }
+}
+
+#[test]
+fn module_does_not_build_if_it_uses_the_rows_events_or_errors_of_another_project() {
     let workspace = Workspace::new();
     for project in ["game", "token"] {
         workspace.run_json(&format!("contract new {project}"));
     }
-    let build_game = |source: &str| {
-        write_source(&workspace, "game", source);
-        run_offline(&workspace, "game", "contract build")
-    };
-    build_game(
-        r#"type Scores = IndexedTable<u8, u8>;
-           #[table] const SCORES: Scores = Scores::new("scores", &[]);"#,
-    )
-    .expect_failure("without a path or an alias");
-
-    let token = "#[derive(Event)] pub struct Paid { pub amount: u8 }
-                 #[action] pub fn pay() { Paid { amount: 1 }.emit() }";
+    let token = r#"#[derive(Event)] pub struct Paid { pub amount: u8 }
+        #[derive(ContractError)] pub enum Error { Empty = 1 }
+        #[table] pub const BALANCES: Table<u8, u8> = Table::new("balances");
+        #[table] pub const RANKS: IndexedTable<u8, u8> = IndexedTable::new("ranks", &[]);
+        #[view] pub fn get_balance() -> Option<u8> { BALANCES.get(&0) }
+        #[action] pub fn pay() -> Result<(), Error> { Paid { amount: 1 }.emit(); BALANCES.get(&0).map(drop).ok_or(Error::Empty) }"#;
     write_source(&workspace, "token", token);
     add_dependency(
         &workspace,
         "game",
         "token = { package = 'token', path = '../token' }",
     );
-    build_game("#[action] pub fn play() { token::pay::call().invoke(&get_sender()) }")
-        .expect_success();
-    build_game("#[action] pub fn play() { token::Paid { amount: 2 }.emit() }")
-        .expect_failure("the event Paid of another project");
+    let build_game = |body: &str| {
+        let source = format!(
+            r#"#[table] const POINTS: Table<u8, u8> = Table::new("balances");
+               #[action] pub fn play() {{ POINTS.set(&0, &1); _ = {body}; }}"#
+        );
+        write_source(&workspace, "game", &source);
+        run_offline(&workspace, "game", "contract build")
+    };
+    build_game("token::pay::call().invoke(&get_sender())").expect_success();
+    for (body, expected) in [
+        (
+            "token::Paid { amount: 2 }.emit()",
+            "the event Paid of another project",
+        ),
+        (
+            "token::get_balance()",
+            "the table BALANCES of another project",
+        ),
+        (
+            "token::RANKS.iter().next()",
+            "the table RANKS of another project",
+        ),
+        (
+            "abort(token::Error::Empty)",
+            "the error Error of another project",
+        ),
+    ] {
+        build_game(body).expect_failure(expected);
+    }
 }
 
 #[test]
@@ -470,7 +504,7 @@ fn each_command_that_deploys_refuses_a_call_that_would_cancel_a_draw() {
         ("tx sign", create_request("args", args).to_string()),
         (&format!("{call} --prepare deployment.json"), String::new()),
         ("tx send", unchecked_line.clone()),
-        ("tx send --force", unchecked_line),
+        ("tx send --allow action:play", unchecked_line),
         (&call, String::new()),
     ]
     .map(|(command, input)| devnet.run_with_input(&format!("{command} --devnet net"), &input));

@@ -276,8 +276,10 @@ fn a_search_by_topic_fails_for_a_deployment_without_that_topic() {
         ))
     };
 
-    deploy_module("plain.wasm").expect_failure("would remove topics");
-    deploy_module("plain.wasm --force").expect_success();
+    deploy_module("plain.wasm").expect_failure("jackpot.player is no longer a topic");
+    let overrides = ["jackpot", "boss_defeated", "legendary_found"]
+        .map(|event| format!("--allow topic:{event}.player"));
+    deploy_module(&format!("plain.wasm {}", overrides.join(" "))).expect_success();
     let height = devnet.get_height("p0");
     export_events(&format!("--from-height {height} --output plain.csv"))
         .expect_failure("no selected contract declares a topic");

@@ -145,7 +145,7 @@ fn table_export_at_mixed_heights_keeps_a_field_that_is_renamed_meanwhile() {
                #[table] const HEROES: Table<u32, Hero> = Table::new("heroes");
                #[action] pub fn fill(start: u32, end: u32) {{ (start..end).for_each(|id| HEROES.set(&id, &Hero {{ {name}: 7 }})) }}"#
         );
-        deploy_source(&devnet, &source, "--force").expect_success();
+        deploy_source(&devnet, &source, "--allow table:heroes").expect_success();
     };
     deploy_field("gold");
     for start in [0, 400, 800] {

@@ -33,6 +33,7 @@ mod protocol_upgrade;
 mod proxies;
 #[cfg(target_os = "linux")]
 mod relay_port;
+mod row_evolution;
 mod s3_server;
 mod snapshot_sync;
 mod support;

@@ -1,4 +1,4 @@
-//! Upgrades under which an index would lack rows, an event its topics, or a row its meaning.
+//! Upgrades under which an event would lose its topics, or a row or an owed call its meaning.
 
 use crate::contract::run_offline;
 use crate::contract_safety::write_source;
@@ -6,8 +6,7 @@ use crate::intercepted_requests::{Reply, run_intercepted};
 use crate::support::{Completion, TestDevnet};
 
 const PLAIN_TABLE: &str = r#"#[table] const PRICES: Table<u32, u32> = Table::new("prices");"#;
-const MISSING_ENTRY: &str =
-    "index by_price: it is new or its function has changed, so it has no entry for the row";
+const REPEATED_KEY: &str = "the row 7 of bags repeats a key";
 
 /// Starts a devnet whose deployments activate at once, and creates the project `quest`.
 pub fn start_contract_devnet(options: &str) -> TestDevnet {
@@ -33,158 +32,69 @@ fn add_fill_action(tables: &str) -> String {
     )
 }
 
-fn declare_index(attribute: &str, rank: &str) -> String {
-    add_fill_action(&format!(
-        r#"#[table] const PRICES: IndexedTable<u32, u32> = IndexedTable::new("prices", &[&INDEX]);
-           {attribute} const INDEX: Index<u32, u32, u32> = Index::new("by_price", |_, price| {rank});"#
-    ))
-}
-
 pub fn fill_rows(devnet: &TestDevnet, start: u32, end: u32) {
     devnet.run_json(&format!(
         r#"contract call --devnet net --sender player0 quest fill {{"start":{start},"end":{end}}}"#
     ));
 }
 
-#[test]
-fn changed_index_function_is_compared_on_each_row() {
+/// Deploys an empty table of lists, in which `fill` writes a row with the keys `start` and `end`,
+/// and builds a module that reads them as maps.
+fn build_map_upgrade() -> TestDevnet {
     let devnet = start_contract_devnet("");
-    deploy_source(&devnet, &declare_index("#[table]", "*price"), "").expect_success();
-    for start in (0..1_100).step_by(220) {
-        fill_rows(&devnet, start, start + 220);
-    }
-    deploy_source(&devnet, &declare_index("#[table]", "1_050.min(*price)"), "")
-        .expect_failure(&format!("{MISSING_ENTRY} 1051"));
-    devnet.run_json("contract pause quest --devnet net");
-    deploy_source(&devnet, &declare_index("#[table]", "1_100.min(*price)"), "").expect_success();
-}
-
-#[test]
-fn new_index_of_an_empty_table_needs_a_paused_contract() {
-    let devnet = start_contract_devnet("");
-    deploy_source(&devnet, &add_fill_action(PLAIN_TABLE), "").expect_success();
-    let source = declare_index("#[table]", "*price");
-    deploy_source(&devnet, &source, "").expect_failure("pause the contract");
-    devnet.run_json("contract pause quest --devnet net");
-    deploy_source(&devnet, &source, "").expect_success();
-}
-
-#[test]
-fn changed_index_function_needs_a_paused_contract() {
-    let devnet = start_contract_devnet("");
-    let create_source = |rank: &str| {
+    let [list, map] = ["Vec<(u32, u32)>", "BTreeMap<u32, u32>"].map(|items| {
         format!(
-            r#"#[derive(Data)] enum Kind {{ Plain, Rare(i16) }}
-            #[derive(Data)] struct Item {{ kind: Option<Kind>, tags: Vec<(String, bool)>, seal: [u8; 2] }}
-            #[table] const ITEMS: IndexedTable<(Name, u64), Item> = IndexedTable::new("items", &[&INDEX]);
-            #[table] const INDEX: Index<(Name, u64), Item, i16> = Index::new("by_level", |_, item| {{
-                match item.kind {{ Some(Kind::Rare(level)) => {rank}, _ => 0 }}
-            }});
-            #[action] pub fn clear(owner: Name) {{ ITEMS.remove(&(owner, 0)) }}"#
+            r#"#[derive(Data)] enum Bag {{ Lost, Full {{ pockets: Vec<Option<[{items}; 1]>> }} }}
+           #[table] const BAGS: Table<u32, (u8, Bag)> = Table::new("bags");
+           #[action] pub fn fill(start: u32, end: u32) {{
+               let pockets = [Some([[(start, 0), (end, 1)].into()])].into();
+               BAGS.set(&7, &(0, Bag::Full {{ pockets }}))
+           }}"#
         )
-    };
-    // These are equal, and overflow for some rows.
-    for rank in ["level * 2", "level + level"] {
-        deploy_source(&devnet, &create_source(rank), "").expect_success();
-    }
-    let source = create_source("level.max(0) * 2");
-    deploy_source(&devnet, &source, "").expect_failure("pause the contract");
-    devnet.run_json("contract pause quest --devnet net");
-    deploy_source(&devnet, &source, "").expect_success();
-}
-
-#[test]
-#[should_panic(expected = "known issue: the upgrade of a running contract is accepted")]
-fn known_issue_index_function_that_changes_for_one_value_needs_a_paused_contract() {
-    let upgrade = build_changed_index("#[table]")
-        .run_command("contract deploy --module quest/quest.wasm --devnet net");
-    assert_ne!(
-        upgrade.exit_code,
-        Some(0),
-        "known issue: the upgrade of a running contract is accepted"
-    );
-}
-
-/// No row that the check generates has this price.
-const RARE_PRICE: u32 = 1_234_567;
-
-/// Deploys an empty indexed table, and builds a module whose index differs for `RARE_PRICE`.
-fn build_changed_index(attribute: &str) -> TestDevnet {
-    let devnet = start_contract_devnet("");
-    deploy_source(&devnet, &declare_index(attribute, "*price"), "").expect_success();
-    let rank = format!("*price + u32::from(*price == {RARE_PRICE})");
-    write_source(&devnet, "quest", &declare_index(attribute, &rank));
+    });
+    deploy_source(&devnet, &list, "").expect_success();
+    write_source(&devnet, "quest", &map);
     run_offline(&devnet, "quest", "contract build").expect_success();
     devnet
 }
 
 #[test]
 fn row_that_precedes_the_activation_is_checked_afterwards() {
-    let devnet = build_changed_index("#[table]");
+    let devnet = build_map_upgrade();
     let command = "contract deploy --module quest/quest.wasm";
     assert_late_row_is_reported(&devnet, command, "/v1/simulate");
 }
 
 #[test]
 fn row_that_precedes_the_activation_of_a_prepared_deployment_is_checked_afterwards() {
-    let devnet = build_changed_index("#[table]");
-    prepare_deployment(&devnet);
+    let devnet = build_map_upgrade();
+    prepare_deployment(&devnet, "");
     assert_late_row_is_reported(&devnet, "tx submit upgrade.json", "/v1/transactions");
     // The first run may have been interrupted.
-    (devnet.run_command("tx submit upgrade.json --devnet net")).expect_failure(MISSING_ENTRY);
+    (devnet.run_command("tx submit upgrade.json --force --devnet net"))
+        .expect_failure(REPEATED_KEY);
+    devnet.run_json("tx submit upgrade.json --allow map:bags --devnet net");
 }
 
 /// Runs `command`, and writes a row before each of its requests whose path starts with `path_prefix`.
 fn assert_late_row_is_reported(devnet: &TestDevnet, command: &str, path_prefix: &str) {
     run_intercepted(devnet, command, |path| {
         if path.starts_with(path_prefix) {
-            fill_rows(devnet, RARE_PRICE, RARE_PRICE + 1);
+            fill_rows(devnet, 8, 8);
         }
         Reply::Forward(devnet.get_url("p0"))
     })
     .expect_failure("the deployment is active")
-    .expect_failure(MISSING_ENTRY);
-}
-
-#[test]
-fn index_without_an_attribute_is_checked() {
-    let devnet = start_contract_devnet("");
-    deploy_source(&devnet, &declare_index("", "*price"), "").expect_success();
-    fill_rows(&devnet, 8, 9);
-    deploy_source(&devnet, &declare_index("", "*price / 2"), "").expect_failure(MISSING_ENTRY);
-    devnet.run_json("contract pause quest --devnet net");
-    deploy_source(&devnet, &declare_index("", "9.min(*price)"), "").expect_success();
-    deploy_source(&devnet, &add_fill_action(PLAIN_TABLE), "").expect_success();
-    deploy_source(&devnet, &declare_index("", "*price"), "").expect_failure(MISSING_ENTRY);
-}
-
-/// Deploys a table with a row, and builds a module that adds an index with `texts` in it damaged.
-fn build_damaged_module(texts: &[&[u8]]) -> (TestDevnet, Vec<u8>) {
-    let devnet = start_contract_devnet("");
-    deploy_source(&devnet, &add_fill_action(PLAIN_TABLE), "").expect_success();
-    fill_rows(&devnet, 8, 9);
-    write_source(&devnet, "quest", &declare_index("#[table]", "*price"));
-    run_offline(&devnet, "quest", "contract build").expect_success();
-    let mut code = std::fs::read(devnet.get_path("quest/quest.wasm")).unwrap();
-    for text in texts {
-        let offset = code.windows(text.len()).position(|bytes| bytes == *text);
-        code[offset.unwrap()] = b'x';
-    }
-    (devnet, code)
-}
-
-#[test]
-fn index_of_an_sdk_without_index_exports_is_checked() {
-    let (devnet, code) = build_damaged_module(&[b"index entries of", b"meterchain.indexes"]);
-    devnet.write_file("quest.wasm", code);
-    devnet
-        .run_command("contract deploy --module quest.wasm --devnet net")
-        .expect_failure(MISSING_ENTRY);
+    .expect_failure(REPEATED_KEY);
 }
 
 #[test]
 fn module_without_an_abi_does_not_skip_the_checks() {
-    let (devnet, code) = build_damaged_module(&[b"meterchain.abi"]);
+    let devnet = build_map_upgrade();
+    let mut code = std::fs::read(devnet.get_path("quest/quest.wasm")).unwrap();
+    let section_name = b"meterchain.abi";
+    let offset = (code.windows(section_name.len())).position(|bytes| bytes == section_name);
+    code[offset.unwrap()] = b'x';
     let args = serde_json::json!({ "code": hex::encode(code) });
     devnet
         .run_command(&format!(
@@ -211,32 +121,30 @@ fn version_without_a_table_or_event_hides_no_change() {
         |source: &str, file| deploy_source(&devnet, source, &format!("--prepare {file}"));
     let [event, table] = [
         prepare_source(&(declare_event("") + other_action), "event.json"),
-        prepare_source(&declare_index("#[table]", "*price"), "table.json"),
+        prepare_source(&PLAIN_TABLE.replace("u32>", "u64>"), "table.json"),
     ];
     assert_eq!([event.exit_code, table.exit_code], [Some(1); 2]);
     event.expect_failure("paid.to");
-    table.expect_failure("prices may have rows of an earlier version");
+    table.expect_failure("table prices: u32 became u64");
 }
 
 #[test]
 fn list_becomes_a_map_only_without_repeated_keys() {
-    let devnet = start_contract_devnet("");
-    let [list, map] = ["Vec<(u32, u32)>", "alloc::collections::BTreeMap<u32, u32>"].map(|items| {
-        format!(
-            r#"extern crate alloc;
-           #[derive(Data)] enum Bag {{ Lost, Full {{ pockets: Vec<Option<[{items}; 1]>> }} }}
-           #[table] const BAGS: Table<u32, (u8, Bag)> = Table::new("bags");
-           #[action] pub fn fill(start: u32, end: u32) {{
-               let pockets = [Some([[(start, 0), (end, 1)].into()])].into();
-               BAGS.set(&7, &(0, Bag::Full {{ pockets }}))
-           }}"#
-        )
-    });
-    deploy_source(&devnet, &list, "").expect_success();
+    let devnet = build_map_upgrade();
+    let deploy_map =
+        || devnet.run_command("contract deploy --module quest/quest.wasm --devnet net");
     fill_rows(&devnet, 8, 8);
-    deploy_source(&devnet, &map, "").expect_failure("the row 7 of bags");
+    deploy_map().expect_failure(REPEATED_KEY);
     fill_rows(&devnet, 8, 9);
-    deploy_source(&devnet, &map, "").expect_success();
+    deploy_map().expect_success();
+}
+
+#[test]
+fn prepared_deployment_keeps_its_override() {
+    let devnet = build_map_upgrade();
+    prepare_deployment(&devnet, "--allow map:bags");
+    fill_rows(&devnet, 8, 8);
+    devnet.run_json("tx submit upgrade.json --devnet net");
 }
 
 #[test]
@@ -263,40 +171,15 @@ fn changed_return_value_is_refused_by_each_command_that_deploys() {
     assert_eq!([upgrade.exit_code, signing.exit_code], [Some(1); 2]);
     upgrade.expect_failure(change);
     signing.expect_failure(change);
-}
-
-#[test]
-fn new_set_is_not_taken_for_an_index() {
-    let devnet = start_contract_devnet("");
-    let source = add_fill_action(PLAIN_TABLE);
-    deploy_source(&devnet, &source, "").expect_success();
-    fill_rows(&devnet, 8, 9);
-    let set = r#"#[table] const PAIRS: Table<(u32, u32), ()> = Table::new("pairs");"#;
-    deploy_source(&devnet, &(source + set), "").expect_success();
-}
-
-#[test]
-fn declared_index_stays_attached_to_its_table() {
-    let devnet = start_contract_devnet("");
-    let attached =
-        declare_index("#[table]", "*price") + "#[action] pub fn clear() { PRICES.remove(&8) }";
-    let detached = attached.replace("&[&INDEX]", "&[]");
-    deploy_source(&devnet, &attached, "").expect_success();
-    fill_rows(&devnet, 8, 9);
-    let detachment = deploy_source(&devnet, &detached, "--prepare upgrade.json");
-    deploy_source(&devnet, &detached, "--force").expect_success();
-    devnet.run_json("contract call --devnet net --sender player0 quest clear");
-    let attachment = deploy_source(&devnet, &attached, "");
-    assert_eq!([detachment.exit_code, attachment.exit_code], [Some(1); 2]);
-    detachment.expect_failure("index by_price: it keeps #[table]");
-    attachment.expect_failure("index by_price: it has more entries than prices has rows");
+    let command = "tx sign --allow return-value:get_offer --devnet net";
+    (devnet.run_with_input(command, &request.to_string())).expect_success();
 }
 
 #[test]
 fn row_without_a_json_form_is_checked() {
     let devnet = start_contract_devnet("");
     // Each flag is one byte, and more than the 128 bytes of JSON that the API returns for it.
-    let create_source = |rank: &str, counts: &str| {
+    let create_source = |counts: &str| {
         format!(
             r#"extern crate alloc;
             #[derive(Data)] struct Inner {{ FIELD: bool }}
@@ -304,8 +187,7 @@ fn row_without_a_json_form_is_checked() {
             #[derive(Data)] struct Upper {{ FIELD: Lower }}
             #[derive(Data)] struct Flag {{ FIELD: Upper }}
             type Row = (Vec<Flag>, {counts});
-            #[table] const FLAGS: IndexedTable<u32, Row> = IndexedTable::new("flags", &[&INDEX]);
-            #[table] const INDEX: Index<u32, Row, u32> = Index::new("by_price", |id, _| {rank});
+            #[table] const FLAGS: Table<u32, Row> = Table::new("flags");
             #[action] pub fn fill(start: u32, end: u32) {{
                 let flags = (start..end).map(|_| Flag {{ FIELD: Upper {{ FIELD: Lower {{ FIELD: Inner {{ FIELD: true }} }} }} }});
                 FLAGS.set(&8, &(flags.collect(), [(1, 1), (1, 2)].into()))
@@ -314,20 +196,11 @@ fn row_without_a_json_form_is_checked() {
         .replace("FIELD", &"f".repeat(32))
     };
     let (list, map) = ("Vec<(u8, u8)>", "alloc::collections::BTreeMap<u8, u8>");
-    deploy_source(&devnet, &create_source("*id", list), "").expect_success();
+    deploy_source(&devnet, &create_source(list), "").expect_success();
     fill_rows(&devnet, 0, 1_000);
     let page = devnet.get_json("p0", "/v1/contracts/quest/tables/flags/rows");
     assert!(page["rows"][0]["value_hex"].is_string());
-    let [index_change, map_change] = [create_source("*id / 2", list), create_source("*id", map)]
-        .map(|source| {
-            let options = format!("--prepare {}.json", source.len());
-            deploy_source(&devnet, &source, &options)
-        });
-    assert_eq!([index_change.exit_code, map_change.exit_code], [Some(1); 2]);
-    index_change.expect_failure(MISSING_ENTRY);
-    map_change.expect_failure("the row 8 of flags");
-    devnet.run_json("contract pause quest --devnet net");
-    deploy_source(&devnet, &create_source("9.min(*id)", list), "").expect_success();
+    deploy_source(&devnet, &create_source(map), "").expect_failure("the row 8 of flags");
 }
 
 #[test]
@@ -355,17 +228,11 @@ fn upgrade_keeps_the_actions_of_owed_calls() {
     .expect_failure("the deployment is active")
     .expect_failure(defect);
 
-    deploy_source(&devnet, &original, "--force").expect_success();
+    deploy_source(&devnet, &original, "--allow action:pay").expect_success();
     for source in [extended, create_source("pay_prize(amount: u8)")] {
         deploy_source(&devnet, &source, "").expect_failure(defect);
     }
     deploy_source(&devnet, &original.replace("< 5", "< 6"), "").expect_success();
-}
-
-#[test]
-fn index_without_an_attribute_is_checked_after_the_activation() {
-    let command = "contract deploy --module quest/quest.wasm";
-    assert_late_row_is_reported(&build_changed_index(""), command, "/v1/simulate");
 }
 
 #[test]
@@ -401,26 +268,16 @@ fn pending_deployment_or_resumption_undoes_no_later_one() {
     }
 }
 
-#[test]
-fn index_stays_complete_without_its_attribute() {
-    let devnet = start_contract_devnet("");
-    deploy_source(&devnet, &declare_index("#[table]", "*price"), "").expect_success();
-    fill_rows(&devnet, 8, 9);
-    for rank in ["*price", "9.min(*price)"] {
-        deploy_source(&devnet, &declare_index("", rank), "").expect_success();
-        devnet.run_json("contract pause quest --devnet net");
-    }
-}
-
 /// Writes a signed deployment of the built module to `upgrade.json`, with the new key `quest.key`.
-fn prepare_deployment(devnet: &TestDevnet) {
+fn prepare_deployment(devnet: &TestDevnet, options: &str) {
     let key = devnet.run_json("key generate quest.key")["public_key"].take();
     let key = key.as_str().unwrap();
     devnet.run_json(&format!(
         "account recover quest --public-key {key} --devnet net"
     ));
-    devnet
-        .run_json("contract deploy --module quest/quest.wasm --devnet net --prepare upgrade.json");
+    devnet.run_json(&format!(
+        "contract deploy --module quest/quest.wasm --devnet net --prepare upgrade.json {options}"
+    ));
     devnet.run_json("tx cosign upgrade.json --key-file quest.key");
 }
 
@@ -431,7 +288,7 @@ fn repeated_submission_of_a_replaced_deployment_reports_its_receipt() {
     deploy_source(&devnet, original, "").expect_success();
     write_source(&devnet, "quest", "#[action] pub fn play() {}");
     run_offline(&devnet, "quest", "contract build").expect_success();
-    prepare_deployment(&devnet);
+    prepare_deployment(&devnet, "");
     let submit_file = || devnet.run_json("tx submit upgrade.json --devnet net");
     let expected = submit_file();
     deploy_source(&devnet, original, "--key-file ../quest.key").expect_success();
@@ -451,7 +308,7 @@ fn sign_action(
     format!("{}\n", devnet.sign_requests(&[request])[0])
 }
 
-fn sign_deployment(devnet: &TestDevnet) -> String {
+pub fn sign_deployment(devnet: &TestDevnet) -> String {
     let code = hex::encode(std::fs::read(devnet.get_path("quest/quest.wasm")).unwrap());
     sign_action(
         devnet,
@@ -463,22 +320,23 @@ fn sign_deployment(devnet: &TestDevnet) -> String {
 
 #[test]
 fn signed_deployment_is_checked_again_when_it_is_sent() {
-    let devnet = build_changed_index("#[table]");
+    let devnet = build_map_upgrade();
     let line = sign_deployment(&devnet);
-    fill_rows(&devnet, RARE_PRICE, RARE_PRICE + 1);
+    fill_rows(&devnet, 8, 8);
     let send_line =
         |options| devnet.run_with_input(&format!("tx send --devnet net {options}"), &line);
     send_line("")
         .expect_failure("nothing was sent from line 1 on")
-        .expect_failure(MISSING_ENTRY);
-    send_line("--force").expect_success();
+        .expect_failure(REPEATED_KEY);
+    send_line("--allow table:bags").expect_failure(REPEATED_KEY);
+    send_line("--allow map:bags").expect_success();
     send_line("").expect_failure("the deployment is active");
 }
 
 #[test]
 fn sent_deployment_is_checked_after_its_activation() {
-    let devnet = build_changed_index("#[table]");
-    let args = serde_json::json!({ "start": RARE_PRICE, "end": RARE_PRICE + 1 });
+    let devnet = build_map_upgrade();
+    let args = serde_json::json!({ "start": 8, "end": 8 });
     let lines = sign_action(&devnet, "quest", "fill", args) + &sign_deployment(&devnet);
     // The lines of a file arrive together, so the row is written after the first check.
     devnet.write_file("lines.json", lines);
@@ -491,19 +349,19 @@ fn sent_deployment_is_checked_after_its_activation() {
     let stderr = String::from_utf8_lossy(&output.stderr);
     assert_eq!(output.status.code(), Some(1), "{stderr}");
     assert!(
-        stderr.contains("the deployment is active") && stderr.contains(MISSING_ENTRY),
+        stderr.contains("the deployment is active") && stderr.contains(REPEATED_KEY),
         "{stderr}"
     );
 }
 
 #[test]
-fn first_or_forced_deployment_is_active_when_it_has_been_sent() {
+fn first_or_overridden_deployment_is_active_when_it_has_been_sent() {
     let devnet = TestDevnet::start("--producers 1 --accounts 1");
     devnet.run_json("epoch schedule --set deployment_delay_slots=12 --devnet net");
     devnet.run_json("account allow-deploy player0 --devnet net");
     devnet.run_json("account set-quota player0 1000000 --devnet net");
     devnet.run_json("contract new quest");
-    let are_active = [("rest", ""), ("play", "--force")].map(|(action, options)| {
+    let are_active = [("rest", ""), ("play", "--allow action:play")].map(|(action, options)| {
         write_source(&devnet, "quest", &format!("#[action] pub fn {action}() {{}}"));
         run_offline(&devnet, "quest", "contract build").expect_success();
         let code = std::fs::read(devnet.get_path("quest/quest.wasm")).unwrap();
@@ -681,6 +539,6 @@ fn list_argument_becomes_a_map_only_if_no_owed_call_repeats_a_key() {
     add_owed_call(1);
     deploy_payment(map, 0, "").expect_failure("game owes a call of pay");
     // A later upgrade is not the cause of that call's failure.
-    deploy_payment(map, 0, "--force").expect_success();
+    deploy_payment(map, 0, "--allow owed-calls:pay").expect_success();
     deploy_payment(map, 1, "").expect_success();
 }

@@ -3,6 +3,8 @@
 //! Each one passes its item to a declarative macro in the SDK's `expand` module, so that the
 //! compiler does the parsing and this crate needs no dependency.
 
+mod index_definition;
+
 use proc_macro::{Delimiter, Group, TokenStream, TokenTree};
 
 /// Exports a function as an action and adds it to the ABI.
@@ -12,7 +14,7 @@ use proc_macro::{Delimiter, Group, TokenStream, TokenTree};
 /// builds a typed `Call` for tests and for other contracts.
 #[proc_macro_attribute]
 pub fn action(_attribute: TokenStream, item: TokenStream) -> TokenStream {
-    TokenStream::from_iter([item.clone(), forward_item("__expand_action", item)])
+    expand_function("__expand_action", item)
 }
 
 /// Like [`macro@action`], for a function that only reads. Clients call it without a sender.
@@ -20,17 +22,32 @@ pub fn action(_attribute: TokenStream, item: TokenStream) -> TokenStream {
 /// A view panics if it writes, emits an event, draws, asks for the sender or calls an action.
 #[proc_macro_attribute]
 pub fn view(_attribute: TokenStream, item: TokenStream) -> TokenStream {
-    TokenStream::from_iter([item.clone(), forward_item("__expand_view", item)])
+    expand_function("__expand_view", item)
 }
 
-/// Adds a constant `Table`, `IndexedTable` or `Index` to the ABI, which lets clients read its rows as JSON.
+/// Adds a constant `Table`, `IndexedTable` or `Index` to the ABI, which lets clients read its rows as
+/// JSON and `contract deploy` check its upgrades. Only an index can do without it.
 #[proc_macro_attribute]
 pub fn table(_attribute: TokenStream, item: TokenStream) -> TokenStream {
-    TokenStream::from_iter([item.clone(), forward_item("__expand_table", item)])
+    let identity = match index_definition::find_field_selection(item.clone()) {
+        Some(text) => format!(r#"Some(b"{:016x}")"#, compute_digest(&text)),
+        None => "None".into(),
+    };
+    // No function has this name, and no other table has these tokens. Comments do not count.
+    let tokens = (item.clone().into_iter()).skip_while(|token| token.to_string() != "const");
+    let digest = compute_digest(&TokenStream::from_iter(tokens).to_string());
+    let arguments = parse_tokens(&format!(
+        r#""build-indexes.{digest:016x}" ::core::option::Option::{identity};"#
+    ));
+    forward_item("__expand_table", TokenStream::from_iter([arguments, item]))
 }
 
 /// Implements `Data` for a struct with named fields, or for an enum.
-#[proc_macro_derive(Data)]
+///
+/// A field that is appended to a table's row needs a value for the rows that lack it.
+/// `#[data(default)]` gives it zero, `false`, `None` or an empty collection, and
+/// `#[data(default = VALUE)]` a constant integer, `bool` or variant of an enum without data.
+#[proc_macro_derive(Data, attributes(data))]
 pub fn derive_data(item: TokenStream) -> TokenStream {
     forward_item("__expand_data", item)
 }
@@ -38,7 +55,7 @@ pub fn derive_data(item: TokenStream) -> TokenStream {
 /// Implements `Data` and `Event` for a struct with named fields, and adds the event to the ABI.
 ///
 /// `#[topic]` on a field lets streams, history and exports find the event by that field's value.
-#[proc_macro_derive(Event, attributes(topic))]
+#[proc_macro_derive(Event, attributes(data, topic))]
 pub fn derive_event(item: TokenStream) -> TokenStream {
     TokenStream::from_iter([
         derive_data(item.clone()),
@@ -81,6 +98,23 @@ pub fn __keep_in_dependency(items: TokenStream) -> TokenStream {
 fn is_dependency_project() -> bool {
     std::env::var("CARGO_CRATE_NAME").is_ok_and(|name| name == "contract")
         && std::env::var_os("CARGO_PRIMARY_PACKAGE").is_none()
+}
+
+/// Keeps the function `item`, and passes it on with its name, which has no `r#`.
+fn expand_function(macro_name: &str, item: TokenStream) -> TokenStream {
+    let texts = item.clone().into_iter().map(|token| token.to_string());
+    let identifier = texts.skip_while(|text| text != "fn").nth(1);
+    let identifier = identifier.unwrap_or_default();
+    let name = parse_tokens(&format!("{:?}", identifier.trim_start_matches("r#")));
+    let arguments = TokenStream::from_iter([name, item.clone()]);
+    TokenStream::from_iter([item, forward_item(macro_name, arguments)])
+}
+
+/// FNV-1a. The hashers of `std` may change between releases, which would rebuild every index.
+fn compute_digest(text: &str) -> u64 {
+    text.bytes().fold(0xcbf2_9ce4_8422_2325, |digest, byte| {
+        (digest ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3)
+    })
 }
 
 fn forward_item(macro_name: &str, item: TokenStream) -> TokenStream {

@@ -10,7 +10,8 @@ use super::Receipt;
 use super::protocol::{
     self, Deployment, RequestKind, Row, Script, Transaction, read_frame, write_frame,
 };
-use crate::{AnyTable, Call, Data, Key, Name, Table};
+use crate::key::encode_row_key;
+use crate::{AnyTable, Call, Data, Key, Name};
 
 const SLOT_DURATION_US: u64 = 500_000;
 /// 2030-01-01T00:00:00Z.
@@ -75,7 +76,8 @@ impl TestChain {
         chain
     }
 
-    /// Deploys the module at `path` as `contract`, effective at once. An upgrade keeps the rows.
+    /// Deploys the module at `path` as `contract`, effective at once. An upgrade keeps the rows
+    /// and builds its indexes.
     #[track_caller]
     pub fn deploy_module(&mut self, contract: &str, path: impl AsRef<Path>) {
         let path = path.as_ref();
@@ -153,18 +155,18 @@ impl TestChain {
     pub fn get_row<K: Key, V: Data>(&mut self, table: &impl AnyTable<K, V>, key: &K) -> Option<V> {
         let row = Row {
             contract: self.contract,
-            key: Table::<K, V>::new(table.get_name()).encode_row_key(key),
+            key: encode_row_key(table.get_name(), key),
             value: Vec::new(),
         };
         let bytes: Option<Vec<u8>> = self.send_request(RequestKind::GetRow, &row);
-        Some(V::from_bytes(&bytes?).expect("the row does not match the table's type"))
+        Some(V::from_row_bytes(&bytes?).expect("the row does not match the table's type"))
     }
 
-    /// Writes a row of the selected contract without a transaction, and without its index entries.
+    /// Writes a row of the selected contract without a transaction. Its indexes follow.
     pub fn set_row<K: Key, V: Data>(&mut self, table: &impl AnyTable<K, V>, key: &K, value: &V) {
         let row = Row {
             contract: self.contract,
-            key: Table::<K, V>::new(table.get_name()).encode_row_key(key),
+            key: encode_row_key(table.get_name(), key),
             value: value.to_bytes(),
         };
         self.send_request(RequestKind::SetRow, &row)

@@ -1,8 +1,18 @@
 /** Conversion of Borsh bytes to values. */
 
+import { hex } from "@scure/base";
+
 import { AbiError } from "../errors.js";
 import { parseValue } from "./parse.js";
-import { type AbiType, type AbiValue, getElementType, INTEGER_LAYOUTS, type IntegerType } from "./schema.js";
+import {
+  type Abi,
+  type AbiTable,
+  type AbiType,
+  type AbiValue,
+  getElementType,
+  INTEGER_LAYOUTS,
+  type IntegerType,
+} from "./schema.js";
 
 const UTF8_DECODER = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 
@@ -12,6 +22,26 @@ export function decodeValue<const T extends AbiType>(type: T, bytes: Uint8Array)
   const value = decoder.readValue(type);
   decoder.checkConsumed();
   return value as AbiValue<T>;
+}
+
+/** Like {@link decodeValue} for a row of `table`, which can end before any field that has one of `defaults`. */
+export function decodeRow(
+  { name, value: type }: AbiTable,
+  bytes: Uint8Array,
+  defaults: Abi["defaults"],
+): unknown {
+  if (typeof type !== "object" || !("struct" in type)) return decodeValue(type, bytes);
+  const decoder = new Decoder(bytes);
+  const entries = type.struct.fields.map((field) => {
+    const fallback =
+      decoder.isAtEnd() && defaults?.find((entry) => entry.table === name && entry.field === field.name);
+    return [
+      field.name,
+      fallback ? decodeValue(field.type, hex.decode(fallback.value_hex)) : decoder.readValue(field.type),
+    ];
+  });
+  decoder.checkConsumed();
+  return Object.fromEntries(entries);
 }
 
 class Decoder {
@@ -24,9 +54,12 @@ class Decoder {
     this.#view = new DataView(bytes.buffer, bytes.byteOffset, bytes.length);
   }
 
+  isAtEnd(): boolean {
+    return this.#offset === this.#bytes.length;
+  }
+
   checkConsumed(): void {
-    if (this.#offset < this.#bytes.length)
-      throw new AbiError(`expected ${this.#offset} bytes, got ${this.#bytes.length}`);
+    if (!this.isAtEnd()) throw new AbiError(`expected ${this.#offset} bytes, got ${this.#bytes.length}`);
   }
 
   readValue(type: AbiType): unknown {

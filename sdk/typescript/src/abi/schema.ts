@@ -46,6 +46,19 @@ export interface Abi {
   readonly tables: readonly AbiTable[];
   readonly events: readonly { readonly name: string; readonly fields: readonly AbiField[] }[];
   readonly errors: readonly { readonly code: number; readonly name: string }[];
+  /** The encoded values of the fields that a stored row can end before. */
+  readonly defaults?: readonly {
+    readonly table: string;
+    readonly field: string;
+    readonly value_hex: string;
+  }[];
+  readonly indexes?: readonly {
+    readonly name: string;
+    readonly table: string;
+    readonly identity: string;
+    readonly action: string;
+    readonly is_listed: boolean;
+  }[];
 }
 
 /** The decoded form of the ABI type `T`; `unknown` if `T` is not known at compile time. */

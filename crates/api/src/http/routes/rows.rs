@@ -2,7 +2,7 @@
 
 use axum::http::StatusCode;
 use axum::response::Response;
-use meterchain_abi::Table;
+use meterchain_abi::{Index, Table};
 use meterchain_models::{Row, RowInfo, RowPage, schema};
 use meterchain_state::StateReader;
 use meterchain_types::{Name, state_key};
@@ -13,7 +13,7 @@ use utoipa::IntoParams;
 use super::proof::create_proof;
 use crate::error::{ApiError, ApiResult};
 use crate::http::extract::{PageLimit, Path, Query};
-use crate::http::pinned_state::read_pinned;
+use crate::http::pinned_state::{PinnedState, read_pinned};
 use crate::http::request_scope::RequestScope;
 
 /// A page ends early once its stored values exceed this size.
@@ -55,6 +55,7 @@ pub async fn get_row(
             .abis
             .load_active_abi(&head.state, contract, pinned.slot)?;
         let table = abi.get_table(&table_name)?;
+        refuse_incomplete_index(scope, &pinned, contract, abi.find_index(&table_name))?;
         let row_key = table.encode_key(&table.parse_key_parts(&key).into())?;
         let state_key = state_key::row(&contract, &row_key);
         let proof = (options.proof == Some(true))
@@ -120,6 +121,7 @@ pub async fn list_rows(
             pinned.slot,
         )?;
         let table = abi.get_table(&table_name)?;
+        refuse_incomplete_index(scope, &pinned, contract, abi.find_index(&table_name))?;
         let prefix_parts = table.parse_key_parts(range.prefix.as_deref().unwrap_or_default());
         let prefix = state_key::row(&contract, &table.encode_key_prefix(&prefix_parts)?);
         let after = cursor.map(|row_key| state_key::row(&contract, &row_key));
@@ -138,7 +140,7 @@ pub async fn list_rows(
         for (state_key, value) in &entries {
             let row_key = &state_key[row_key_offset..];
             rows.push(describe_row(table, row_key, value));
-            page_bytes += value.len();
+            page_bytes += value.len() + table.count_default_bytes();
             if rows.len() == range.limit.0 || page_bytes > MAX_PAGE_BYTES {
                 next_cursor = (rows.len() < entries.len()).then(|| hex::encode(row_key));
                 break;
@@ -151,6 +153,35 @@ pub async fn list_rows(
         })
     };
     scope.read_json(read).await
+}
+
+fn refuse_incomplete_index(
+    scope: &RequestScope,
+    pinned: &PinnedState,
+    contract: Name,
+    index: Option<&Index>,
+) -> ApiResult<()> {
+    let Some(index) = index else {
+        return Ok(());
+    };
+    let progress_key = state_key::row(&contract, &index.encode_progress_key());
+    let progress = read_pinned!(scope, pinned, |state| state.get(&progress_key))?;
+    let has_rows = |prefix: &[u8]| -> ApiResult<bool> {
+        let prefix = state_key::row(&contract, prefix);
+        Ok(!read_pinned!(scope, pinned, |state| state.scan(&prefix, None, 1))?.is_empty())
+    };
+    if index.is_complete(progress.as_deref(), has_rows)? {
+        return Ok(());
+    }
+    let message = format!(
+        "index {} is new or has changed, and lacks rows until `meterchain contract build-indexes {contract}` has completed it",
+        index.name
+    );
+    Err(ApiError::new(
+        StatusCode::CONFLICT,
+        "index_incomplete",
+        message,
+    ))
 }
 
 fn describe_row(table: &Table, row_key: &[u8], value: &[u8]) -> Row {

@@ -7,7 +7,7 @@ use std::io::{self, BufRead};
 
 use meterchain_sdk::testing::protocol::{RequestKind, VERSION, read_frame, write_frame};
 
-pub use self::sandbox::Sandbox;
+use self::sandbox::Sandbox;
 
 pub fn serve_requests() -> anyhow::Result<()> {
     let (input, output) = (&mut io::stdin().lock(), &mut io::stdout().lock());

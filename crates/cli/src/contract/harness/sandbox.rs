@@ -1,50 +1,36 @@
 //! An in-memory state on which test transactions run through the node's own execution function.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use bytes::Bytes;
-use meterchain_abi::Abi;
+use meterchain_abi::{Abi, Index};
 use meterchain_chain::RecentHistory;
-use meterchain_chain::execution::{
-    ContractRunner, Environment, TransactionOutput, execute_transaction,
-};
+use meterchain_chain::execution::{Environment, TransactionOutput, execute_transaction};
 use meterchain_chain::records::{ROW_OVERHEAD_BYTES, read_storage_usage};
 use meterchain_crypto::{derive_devnet_key, sign_transaction};
 use meterchain_platform::WorkerPool;
 use meterchain_sdk::testing::{self, EmittedEvent, protocol};
 use meterchain_state::{State, StateReader};
 use meterchain_types::{
-    Account, ContractRecord, ContractVersion, EpochConfig, ErrorCode, Hash, LocalFault, Name,
-    Outcome, PROTOCOL_VERSION, Parameters, SLOT_DURATION_US, Transaction, UsageWindow, Version,
-    encode, get_slot, state_key,
+    Account, ContractRecord, ContractVersion, EpochConfig, ErrorCode, Hash, Name, Outcome,
+    PROTOCOL_VERSION, Parameters, Transaction, UsageWindow, Version, encode, get_slot, state_key,
 };
-use meterchain_vm::{Call, Engine, Execution, Host, validate_module};
+use meterchain_vm::{Engine, validate_module};
 
 use super::scripted_source::ScriptedSource;
 
 /// Only sizes the block budget, which does not apply to single transactions.
 const CAPACITY_PER_SECOND: u64 = 6_000;
-
-/// Calls an export instead of the transaction's action.
-struct ExportRunner<'a>(&'a str);
-
-impl ContractRunner for ExportRunner<'_> {
-    fn run_call(&self, host: &mut dyn Host, call: Call<'_>) -> Result<Execution, LocalFault> {
-        Engine::shared().call(
-            host,
-            Call {
-                action: self.0,
-                ..call
-            },
-        )
-    }
-}
+/// Rows of the largest size fit in a transaction.
+const BUILD_STEP_COUNT: u32 = 8;
 
 pub struct Sandbox {
     state: State,
     epoch: EpochConfig,
     abis: BTreeMap<Name, Abi>,
+    /// The contracts and actions that build indexes before the next transaction.
+    pending_builds: BTreeSet<(Name, Name)>,
     /// Holds the seeds below `history_height`, derived from `history_seed`.
     history: RecentHistory,
     history_height: u64,
@@ -67,6 +53,7 @@ impl Sandbox {
                 parameters: Parameters::for_capacity(CAPACITY_PER_SECOND),
             },
             abis: BTreeMap::new(),
+            pending_builds: BTreeSet::new(),
             history: RecentHistory::default(),
             history_height: 0,
             history_seed: 0,
@@ -81,7 +68,10 @@ impl Sandbox {
     ) -> Result<()> {
         let (contract, code_hash) = (contract.as_str().parse()?, Hash::of_bytes(&code));
         validate_module(meterchain_types::Rules::LATEST, &code)?;
-        self.abis.insert(contract, Abi::from_wasm(&code)?);
+        let abi = Abi::from_wasm(&code)?;
+        self.pending_builds.retain(|(other, _)| *other != contract);
+        self.restart_builds(contract, abi.indexes())?;
+        self.abis.insert(contract, abi);
         let record = ContractRecord {
             latest_deployment_slot: 0,
             is_paused: false,
@@ -112,6 +102,10 @@ impl Sandbox {
 
     pub fn set_row(&mut self, row: protocol::Row) -> Result<()> {
         let contract = row.contract.as_str().parse()?;
+        let table_name = row.key.split(|byte| *byte == 0).next();
+        let indexes = self.abis.get(&contract).into_iter().flat_map(Abi::indexes);
+        let indexes = indexes.filter(|index| Some(index.table.as_bytes()) == table_name);
+        self.restart_builds(contract, &Vec::from_iter(indexes.cloned()))?;
         // An upper bound of the usage suffices: the quota is unlimited, and it must only not
         // underflow when the contract removes the row.
         let row_bytes = (row.key.len() + row.value.len()) as u64 + ROW_OVERHEAD_BYTES;
@@ -122,42 +116,58 @@ impl Sandbox {
         ])
     }
 
+    fn restart_builds(&mut self, contract: Name, indexes: &[Index]) -> Result<()> {
+        for index in indexes {
+            let key = state_key::row(&contract, &index.encode_progress_key());
+            self.state =
+                (self.state).apply([(key, None)].into_iter().collect(), &WorkerPool::inline())?;
+            self.pending_builds.insert((contract, index.action));
+        }
+        Ok(())
+    }
+
     pub fn run_transaction(
         &mut self,
         request: protocol::Transaction,
     ) -> Result<protocol::Execution> {
-        self.run_with_runner(request, &Engine::shared())
+        for (contract, action) in std::mem::take(&mut self.pending_builds) {
+            self.build_indexes(contract, action, &request)?;
+        }
+        self.transaction_count += 1;
+        self.execute_request(request)
     }
 
-    /// Runs the function `export` of `contract`, whose name need not be a valid action name.
-    pub fn call_export(
+    /// Does what `contract deploy` does, in the block of `next_request`.
+    fn build_indexes(
         &mut self,
-        contract: meterchain_sdk::Name,
-        export: &str,
-        args: Vec<u8>,
-    ) -> Result<protocol::Execution> {
-        let request = protocol::Transaction {
-            sender: contract,
-            contract,
-            action: "export".into(),
-            args,
-            max_cpu_us: None,
-            height: 1,
-            time_us: SLOT_DURATION_US,
-            seed: 0,
-            script: protocol::Script::default(),
-        };
-        self.run_with_runner(request, &ExportRunner(export))
+        contract: Name,
+        action: Name,
+        next_request: &protocol::Transaction,
+    ) -> Result<()> {
+        let contract = meterchain_sdk::Name::new(contract.as_str());
+        loop {
+            let execution = self.execute_request(protocol::Transaction {
+                sender: contract,
+                contract,
+                action: action.to_string(),
+                args: encode(&BUILD_STEP_COUNT),
+                max_cpu_us: None,
+                script: protocol::Script::default(),
+                ..*next_request
+            })?;
+            if let Some(error) = execution.abort_name.or(execution.error_code) {
+                let logs = &self.diagnostics.logs;
+                bail!("building an index of {contract} failed with {error} {logs:?}");
+            }
+            if execution.return_value == encode(&true) {
+                return Ok(());
+            }
+        }
     }
 
-    fn run_with_runner(
-        &mut self,
-        request: protocol::Transaction,
-        runner: &dyn ContractRunner,
-    ) -> Result<protocol::Execution> {
+    fn execute_request(&mut self, request: protocol::Transaction) -> Result<protocol::Execution> {
         self.create_account(request.sender)?;
         self.extend_history(request.seed, request.height);
-        self.transaction_count += 1;
         let slot = get_slot(request.time_us);
         let transaction = Transaction {
             sender: request.sender.as_str().parse()?,
@@ -181,7 +191,7 @@ impl Sandbox {
         let source = ScriptedSource::new(&transaction, request.script, request.time_us, seed);
         let environment = Environment {
             rules: self.epoch.get_rules()?,
-            runner,
+            runner: &Engine::shared(),
             epoch: &self.epoch,
             history: &self.history,
             height: request.height,

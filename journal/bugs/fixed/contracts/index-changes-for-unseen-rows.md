@@ -1,8 +1,8 @@
 # An index's function can change unnoticed for values that no row has yet
 
-Status: open.
+Status: fixed.
 
-**Found by** a review of the [check after the activation](../fixed/commands/index-check-misses-delay.md).
+**Found by** a review of the [check after the activation](../commands/index-check-misses-delay.md).
 
 **Symptom.** An index changed from `price` to `price / 2` while its table was empty. The old code wrote a row before the
 activation. `deploy` then failed, but the new code was active, and its index lacked the row.
@@ -20,7 +20,7 @@ looks like any other constant, such as a price, so that check refuses ordinary u
 **Not built.** A pause for every upgrade of a contract with an index would close the gap. But only the operator and its
 staff can pause, so authors could no longer upgrade such a contract as the released manual says.
 
-**Cost.** A change that leaves all stored entries as they are now needs the pause too.
+**Fix.** No function is compared any longer. An index has an identity that changes whenever its function can, and it
+refuses reads until it has been [built for that identity](../../../decisions/tools/declared-indexes-and-defaults.md).
 
-**Test.** `upgrade_checks::changed_index_function_needs_a_paused_contract` and
-`known_issue_index_function_that_changes_for_one_value_needs_a_paused_contract`.
+**Test.** `row_evolution::index_whose_function_changes_elsewhere_refuses_reads_until_it_is_built`.

@@ -1,0 +1,32 @@
+/** Lets a client that has an earlier ABI read the rows of a table to which fields were appended. */
+
+import type { Abi, AbiField, AbiTable } from "./schema.js";
+
+function getFields({ value }: AbiTable): readonly AbiField[] {
+  return typeof value === "object" && "struct" in value ? value.struct.fields : [];
+}
+
+/** Returns `deployed` without the fields that follow those of `expected`, if all of them have defaults. */
+export function removeAppendedFields(abi: Abi, deployed: AbiTable, expected: AbiTable): AbiTable {
+  if (typeof deployed.value !== "object" || !("struct" in deployed.value)) return deployed;
+  const { name, fields } = deployed.value.struct;
+  const fieldCount = getFields(expected).length;
+  const hasDefault = (field: AbiField) =>
+    abi.defaults?.some((entry) => entry.table === deployed.name && entry.field === field.name);
+  if (!fields.slice(fieldCount).every(hasDefault)) return deployed;
+  return { ...deployed, value: { struct: { name, fields: fields.slice(0, fieldCount) } } };
+}
+
+/** Returns `row` without the properties that follow the fields of `expected`, if it starts with those. */
+export function removeAppendedValues(row: unknown, expected: AbiTable): unknown {
+  const fields = getFields(expected);
+  if (fields.length === 0 || typeof row !== "object" || row === null) return row;
+  const entries = Object.entries(row).slice(0, fields.length);
+  return fields.every(({ name }, index) => entries[index]?.[0] === name) ? Object.fromEntries(entries) : row;
+}
+
+/** A node's ABI is not proven, so `deployed` gives only the defaults of the fields that `table` lacks. */
+export function mergeDefaults(trusted: Abi, deployed: Abi, table: AbiTable): Abi["defaults"] {
+  const isAppended = (field: string) => getFields(table).every(({ name }) => name !== field);
+  return [...(trusted.defaults ?? []), ...(deployed.defaults ?? []).filter(({ field }) => isAppended(field))];
+}

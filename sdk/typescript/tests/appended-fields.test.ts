@@ -1,0 +1,67 @@
+/** Rows that are older than a field, and clients that are. */
+
+import { type Abi, Client } from "@meterchain/client";
+import { beforeAll, expect, test } from "vitest";
+import { WebSocket } from "ws";
+
+import { Devnet } from "./devnet.js";
+import { deploySource } from "./echo-contract.js";
+
+const FIELDS = [
+  { name: "gold", type: "u8" },
+  { name: "level", type: "u16" },
+] as const;
+
+let devnet: Devnet;
+
+beforeAll(async () => {
+  devnet = await Devnet.start("--producers 1 --accounts 1");
+  await devnet.runCommand("epoch schedule --set deployment_delay_slots=1");
+  return () => devnet.stop();
+});
+
+/** Deploys a contract whose action `store` writes the row `fieldCount`, with that many fields. */
+async function deployGame(fieldCount: 1 | 2): Promise<Abi> {
+  const value = { struct: { name: "Hero", fields: FIELDS.slice(0, fieldCount) } };
+  const abi: Abi = {
+    version: 1,
+    actions: [{ name: "store", args: [], returns: "unit" }],
+    tables: [{ name: "heroes", key: ["u8"], value }],
+    events: [],
+    errors: [],
+  };
+  const defaults = fieldCount === 1 ? [] : [{ table: "heroes", field: "level", value_hex: "0300" }];
+  const source = `(module
+    (import "meterchain" "set_row" (func $set_row (param i32 i32 i32 i32)))
+    (memory 1)
+    (data (i32.const 0) "heroes\\00\\0${fieldCount}\\07\\09\\00")
+    (func (export "store") (call $set_row (i32.const 0) (i32.const 8) (i32.const 8) (i32.const ${2 * fieldCount - 1})))
+    (@custom "meterchain.abi" ${JSON.stringify(JSON.stringify(abi))})
+    (@custom "meterchain.tables" ${JSON.stringify(JSON.stringify({ defaults }))}))`;
+  await deploySource(devnet, "game", source);
+  await devnet.runCommand("contract call --sender player0 game store");
+  return abi;
+}
+
+test("each client reads the rows of both versions with the fields that it knows", async () => {
+  const client = new Client(devnet.urls, { responseTimeoutMs: 60_000, WebSocket });
+  const firstAbi = await deployGame(1);
+  const openGame = await client.loadContract("game");
+  await deployGame(2);
+  const getStateRoot = async (height: number) => (await client.getBlockSummary(height)).state_root;
+  const firstRows = [{ gold: 7 }, { gold: 7 }];
+  const secondRows = [3, 9].map((level) => ({ gold: 7, level }));
+  for (const [game, expected] of [
+    [openGame, firstRows],
+    [await client.loadContract("game", firstAbi), secondRows],
+    [await client.loadContract("game"), secondRows],
+  ] as const) {
+    const scanned = [];
+    for await (const { value } of game.scanRows("heroes")) scanned.push(value);
+    expect(scanned).toEqual(expected);
+    expect(await Promise.all([1, 2].map((id) => game.getRow("heroes", [id])))).toEqual(expected);
+    expect(await Promise.all([1, 2].map((id) => game.getProvenRow("heroes", [id], getStateRoot)))).toEqual(
+      expected,
+    );
+  }
+});
