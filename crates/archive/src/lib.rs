@@ -1,5 +1,7 @@
 //! The archive: a directory or an S3 bucket that several nodes can share, with the packs and the
 //! snapshots of a chain. All calls block, and must not run on a thread of an async runtime.
+//!
+//! Each incarnation has a directory of its own, so no writer touches the objects of another branch.
 
 mod config;
 mod credentials;
@@ -18,14 +20,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meterchain_platform::File;
-use meterchain_types::{Hash, LocalFault};
+use meterchain_types::{Hash, Incarnation, Lineage, LocalFault};
+use parking_lot::Mutex;
 
 pub use self::config::ArchiveConfig;
 use self::object_file::{FileReader, ObjectFile};
 use self::retry::{retry_request, retry_request_if};
 
 /// Above the largest snapshot manifest and part.
-const MAX_SNAPSHOT_OBJECT_BYTES: u64 = 256 << 20;
+const MAX_OBJECT_BYTES: u64 = 256 << 20;
 const MANIFEST_PREFIX: &str = "snapshots/";
 /// The longest wait for a read, or for each part of a response.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
@@ -69,12 +72,22 @@ pub trait ObjectStore: Send + Sync + 'static {
     fn list_names(&self, prefix: &str, limit: usize) -> io::Result<Vec<String>>;
 }
 
-/// The part of an [`ObjectStore`] that belongs to one chain. Clones share the error count.
+/// The directory of one incarnation on a branch.
+pub struct BranchDirectory {
+    /// The start of its keys, which is empty or ends with a slash.
+    pub prefix: String,
+    /// The heights at which the branch has blocks of that incarnation.
+    pub heights: Range<u64>,
+}
+
+/// The part of an [`ObjectStore`] that belongs to one chain, as seen from one branch. Clones share
+/// the branch and the error count.
 #[derive(Clone)]
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
     chain_id: Hash,
     is_writable: bool,
+    lineage: Arc<Mutex<Lineage>>,
     error_count: Arc<AtomicU64>,
 }
 
@@ -85,8 +98,41 @@ impl Archive {
             store,
             chain_id,
             is_writable,
+            lineage: Arc::default(),
             error_count: Arc::default(),
         }
+    }
+
+    /// Makes this handle and its clones use the branch of `lineage`.
+    pub fn set_lineage(&self, lineage: Lineage) {
+        *self.lineage.lock() = lineage;
+    }
+
+    /// Returns another handle, which uses the branch of `lineage`.
+    #[must_use]
+    pub fn with_lineage(&self, lineage: Lineage) -> Self {
+        Self {
+            lineage: Arc::new(lineage.into()),
+            ..self.clone()
+        }
+    }
+
+    /// Returns the start of the key of an object that ends with the block at `height`.
+    pub fn get_directory_prefix(&self, height: u64) -> String {
+        format_prefix(self.lineage.lock().get_incarnation_at(height))
+    }
+
+    /// Returns the branch's directories, oldest first.
+    pub fn list_directories(&self) -> Vec<BranchDirectory> {
+        let lineage = self.lineage.lock().clone();
+        let fork_heights = (lineage.list_recoveries().iter()).map(|recovery| recovery.height + 1);
+        let start_heights = std::iter::once(0).chain(fork_heights.clone());
+        (start_heights.zip(fork_heights.chain([u64::MAX])))
+            .map(|(start, end)| BranchDirectory {
+                prefix: format_prefix(lineage.get_incarnation_at(start)),
+                heights: start..end,
+            })
+            .collect()
     }
 
     /// Returns whether this node writes to the archive.
@@ -104,16 +150,21 @@ impl Archive {
         self.error_count.fetch_add(1, Ordering::Relaxed);
     }
 
-    /// Returns the heights of the complete snapshots up to `max_height`, latest first. They can be
-    /// of an abandoned branch.
+    /// Returns the heights of the branch's complete snapshots up to `max_height`, latest first. Those
+    /// that release 0.4.0 or earlier has abandoned are among them.
     pub fn list_snapshots(&self, max_height: u64) -> Result<Vec<u64>, LocalFault> {
-        let names = self.list_names(MANIFEST_PREFIX, usize::MAX);
-        let names = names.map_err(|error| self.report_error("list", MANIFEST_PREFIX, error))?;
-        let parse_height = |name: &String| {
-            let height = name.parse().ok().filter(|height| *height <= max_height)?;
-            (format!("{MANIFEST_PREFIX}{name}") == get_snapshot_key(height, None)).then_some(height)
-        };
-        Ok(names.iter().rev().filter_map(parse_height).collect())
+        let mut heights = Vec::new();
+        for directory in self.list_directories() {
+            let prefix = directory.prefix + MANIFEST_PREFIX;
+            let names = self.list_names(&prefix, usize::MAX);
+            let names = names.map_err(|error| self.report_error("list", &prefix, error))?;
+            heights.extend(names.iter().filter_map(|name| {
+                let height = name.parse().ok().filter(|height| *height <= max_height)?;
+                (format!("{prefix}{name}") == self.get_snapshot_key(height, None)).then_some(height)
+            }));
+        }
+        heights.reverse();
+        Ok(heights)
     }
 
     /// Returns the unverified part `index` of the snapshot at `height`, or with `None` its manifest.
@@ -122,11 +173,7 @@ impl Archive {
         height: u64,
         index: Option<u32>,
     ) -> Result<Bytes, LocalFault> {
-        let key = get_snapshot_key(height, index);
-        let full_key = self.qualify_key(&key);
-        retry_request(|| (self.store).read_range(&full_key, 0..MAX_SNAPSHOT_OBJECT_BYTES))
-            .map(Bytes::from)
-            .map_err(|error| self.report_error("read", &key, error))
+        self.read_object(&self.get_snapshot_key(height, index))
     }
 
     /// Writes a part or the manifest, and reads it back. The manifest completes a snapshot.
@@ -136,23 +183,32 @@ impl Archive {
         index: Option<u32>,
         content: Bytes,
     ) -> Result<(), LocalFault> {
-        let key = get_snapshot_key(height, index);
-        let (full_key, length) = (self.qualify_key(&key), content.len() as u64);
+        self.write_object(&self.get_snapshot_key(height, index), content)
+    }
+
+    /// Returns the whole object `key`.
+    pub fn read_object(&self, key: &str) -> Result<Bytes, LocalFault> {
+        let full_key = self.qualify_key(key);
+        retry_request(|| (self.store).read_range(&full_key, 0..MAX_OBJECT_BYTES))
+            .map(Bytes::from)
+            .map_err(|error| self.report_error("read", key, error))
+    }
+
+    /// Creates or replaces the object `key`, and reads it back.
+    pub fn write_object(&self, key: &str, content: Bytes) -> Result<(), LocalFault> {
+        let (full_key, length) = (self.qualify_key(key), content.len() as u64);
         let write_object = || {
             let reader = Box::new(io::Cursor::new(content.clone()));
             (self.store).write_object(&full_key, reader, length, WriteMode::Replace)
         };
-        let read_object = || {
-            self.store
-                .read_range(&full_key, 0..MAX_SNAPSHOT_OBJECT_BYTES)
-        };
+        let read_object = || self.store.read_range(&full_key, 0..MAX_OBJECT_BYTES);
         // Even a timeout is retried, because one failed part discards thousands of others.
         let stored = retry_request_if(|_| true, write_object)
             .and_then(|()| retry_request_if(|_| true, read_object))
-            .map_err(|error| self.report_error("write", &key, error))?;
+            .map_err(|error| self.report_error("write", key, error))?;
         if stored != content {
             let error = io::Error::other("it differs from what was written");
-            return Err(self.report_error("verify", &key, error));
+            return Err(self.report_error("verify", key, error));
         }
         Ok(())
     }
@@ -193,6 +249,14 @@ impl Archive {
         retry_request(|| self.store.list_names(&self.qualify_key(prefix), limit))
     }
 
+    fn get_snapshot_key(&self, height: u64, index: Option<u32>) -> String {
+        let prefix = self.get_directory_prefix(height);
+        match index {
+            None => format!("{prefix}{MANIFEST_PREFIX}{height:012}"),
+            Some(index) => format!("{prefix}snapshot-parts/{height:012}/{index:06}"),
+        }
+    }
+
     fn qualify_key(&self, key: &str) -> String {
         format!("{}/{key}", self.chain_id)
     }
@@ -208,9 +272,9 @@ fn compute_upload_time(length: u64) -> Duration {
     Duration::from_secs(length / MIN_UPLOAD_BYTES_PER_SECOND)
 }
 
-fn get_snapshot_key(height: u64, index: Option<u32>) -> String {
-    match index {
-        None => format!("{MANIFEST_PREFIX}{height:012}"),
-        Some(index) => format!("snapshot-parts/{height:012}/{index:06}"),
+fn format_prefix(incarnation: Incarnation) -> String {
+    match incarnation == Incarnation::default() {
+        true => String::new(),
+        false => format!("incarnations/{incarnation}/"),
     }
 }

@@ -28,15 +28,20 @@ pub fn compute_seed_input(
     Hash::of_value("meterchain/vrf-input/v1", &position)
 }
 
-/// Returns how many views a chain that is resumed at `time_us` must skip after its last block.
+/// Returns how many views `incarnation` must skip after the block that it continues.
 ///
-/// A lost block with the same parent and view would have the same seed, and so could all later ones.
-/// The gap exceeds that of a running chain. It also changes with the time, for a chain that is resumed
-/// twice from one block under rules that leave the slot out of the seed.
-pub fn compute_resume_gap(time_us: u64) -> u64 {
-    const STEP_US: u64 = 4_000_000;
-    const STEP_COUNT: u64 = 256;
-    (time_us / STEP_US % STEP_COUNT).saturating_add(2 * MAX_ORDINARY_VIEW_GAP)
+/// Unless seeds depend on the incarnation, a lost block with the same parent and view would have the
+/// same seed, and so could all later ones. The gap exceeds that of a running chain. It also differs
+/// between recoveries from one block, for rules that leave the slot out of the seed.
+pub fn compute_resume_gap(rules: &Rules, incarnation: Incarnation) -> u64 {
+    const STEP_VIEWS: u64 = 8;
+    const STEP_COUNT: u64 = 32;
+    if rules.has_incarnations {
+        return 0;
+    }
+    (u64::from(incarnation.number) % STEP_COUNT)
+        .saturating_mul(STEP_VIEWS)
+        .saturating_add(2 * MAX_ORDINARY_VIEW_GAP)
 }
 
 /// Yields the 32-byte blocks of one draw.

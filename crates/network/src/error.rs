@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use meterchain_types::{DecodeError, Hash, LocalFault};
+use meterchain_types::{DecodeError, Hash, Incarnation, LocalFault};
 
 use crate::SnapshotRejected;
 use crate::verifier::FinalityError;
@@ -29,7 +29,7 @@ pub(crate) enum PeerError {
     )]
     Unauthenticated,
     #[error(
-        "the peer ended the authentication after {0:.1?}: the round trip exceeds its limit (1.5s in release 0.3.0), or it has none of this node's network keys"
+        "the peer ended the authentication after {0:.1?}: the round trip exceeds its limit, or it has none of this node's network keys"
     )]
     SlowAuthentication(Duration),
     #[error(
@@ -52,6 +52,13 @@ pub(crate) enum PeerError {
     NoPath,
     #[error("the peer's highest block is of another branch")]
     OtherBranch,
+    #[error("the peer is in incarnation {actual}, expected {expected}")]
+    OtherIncarnation {
+        actual: Incarnation,
+        expected: Incarnation,
+    },
+    #[error("a recovery has abandoned this node's blocks")]
+    Abandoned,
     #[error("the peer has chain id {actual}, expected {expected}")]
     WrongChain { actual: Hash, expected: Hash },
     #[error("frame of {actual} bytes exceeds the limit of {limit}")]

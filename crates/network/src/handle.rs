@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meterchain_storage::HistoryStore;
 use meterchain_types::{
-    Block, Certificate, EpochConfig, FinalBlock, SignedTransaction, get_encoded_length,
+    Block, Certificate, EpochConfig, FinalBlock, Lineage, SignedTransaction, get_encoded_length,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -20,7 +20,10 @@ use crate::server::accept_connections;
 use crate::shared::{NetworkState, VIOLATION_SUSPENSION_TICKS};
 use crate::survey::survey_peers;
 use crate::sync::{SyncState, deliver_blocks, relay_newest_blocks};
-use crate::{BranchConflict, Host, LocalStatus, NetworkConfig, NetworkStatus, Runtime, StartError};
+use crate::{
+    BranchConflict, Host, LineageOffer, LocalStatus, NetworkConfig, NetworkStatus, Runtime,
+    StartError,
+};
 
 /// The running network layer. Only the async methods wait for a peer.
 #[derive(Clone)]
@@ -141,14 +144,20 @@ impl Network {
         survey_peers(context, &self.shared, window).await;
     }
 
-    /// Returns whether a handshake with every seed has ended, with or without success.
-    pub fn has_asked_seeds(&self) -> bool {
-        self.shared.unasked_seeds.lock().is_empty()
+    /// Returns whether a recovery has abandoned the node's blocks.
+    pub fn is_abandoned(&self) -> bool {
+        self.shared.history.is_abandoned()
     }
 
-    /// Returns why this starting node may have missed a recovery, if its peers have given a reason.
-    pub fn find_exclusion_reason(&self) -> Option<&'static str> {
-        self.shared.find_exclusion_reason()
+    /// Returns the recoveries on the node's branch.
+    pub fn get_lineage(&self) -> Lineage {
+        self.shared.history.get_lineage()
+    }
+
+    /// Returns the next lineage that a peer offers with a higher number than this node's.
+    pub async fn receive_lineage_offer(&self) -> LineageOffer {
+        let offer = self.shared.offer_receiver.lock().await.recv().await;
+        offer.expect("the shared state has a sender")
     }
 
     /// Passes each new final block that a follower relays to `observer`, before the node replays it.
@@ -162,7 +171,7 @@ impl Network {
         self.shared.conflict.subscribe()
     }
 
-    /// Lets the node verify branches that fork before its own epoch.
+    /// Lets the node verify the headers of epoch 0 after that has ended.
     pub fn record_genesis_epoch(&self, epoch: Arc<EpochConfig>) {
         self.shared.verifier.record_epoch(epoch);
     }
@@ -172,10 +181,9 @@ impl Network {
         self.shared.has_stopped.store(true, Ordering::Relaxed);
     }
 
-    /// Returns the certificate of the highest block that is proven final, unless that may be abandoned.
+    /// Returns the certificate of the highest block that is proven final.
     pub fn get_highest_certificate(&self) -> Option<Certificate> {
-        let highest = self.shared.verifier.get_highest_header()?;
-        (!self.shared.is_superseded()).then_some(highest.certificate)
+        Some(self.shared.verifier.get_highest_header()?.certificate)
     }
 
     /// Returns a receiver of the node's position in the tree and its catch-up progress.

@@ -35,8 +35,6 @@ pub struct SnapshotInfo {
 pub struct PrunedPeer {
     /// The height of that block.
     pub first_height: u64,
-    /// Its relay address.
-    pub address: String,
 }
 
 /// The reason for which the node refused a manifest or a part.

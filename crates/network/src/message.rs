@@ -2,10 +2,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{BufMut, Bytes};
+use meterchain_storage::SignedLineage;
 use meterchain_types::{
-    Certificate, DecodeError, FinalBlock, Hash, SignedHeader, SignedTransaction, Version, decode,
-    encode, get_encoded_length,
+    Certificate, DecodeError, FinalBlock, Hash, Incarnation, SignedHeader, SignedTransaction,
+    decode, encode, get_encoded_length, read_extended, write_extended,
 };
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 /// The size of a frame's length prefix.
@@ -17,10 +19,8 @@ const BLOCKS_TAG: u8 = 0;
 pub type NodeId = u64;
 
 /// The first message in each direction of a connection.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Hello {
-    /// The version of the protocol.
-    pub version: Version<1>,
     /// The sender's chain.
     pub chain_id: Hash,
     /// The sender's id.
@@ -31,6 +31,36 @@ pub struct Hello {
     pub address: String,
     /// Whether the sender is a producer.
     pub is_producer: bool,
+    /// The highest incarnation that the sender knows. Only nodes with the same one exchange requests.
+    /// Any but the default needs format 2, which release 0.4.0 refuses.
+    pub incarnation: Incarnation,
+}
+
+impl BorshSerialize for Hello {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let node = (
+            self.node_id,
+            &self.node_name,
+            &self.address,
+            self.is_producer,
+        );
+        write_extended(&(self.chain_id, node), &self.incarnation, writer)
+    }
+}
+
+impl BorshDeserialize for Hello {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let ((chain_id, (node_id, node_name, address, is_producer)), incarnation) =
+            read_extended(u8::deserialize_reader(reader)?, reader)?;
+        Ok(Self {
+            chain_id,
+            node_id,
+            node_name,
+            address,
+            is_producer,
+            incarnation,
+        })
+    }
 }
 
 /// A header with the certificate that makes it final.
@@ -176,6 +206,8 @@ pub enum Message {
     },
     /// Requests to send transactions to a producer without becoming its child.
     OpenShortcut,
+    /// Follows the handshake's `Pong` if the accepting node has the higher incarnation, and proves it.
+    Lineage(Arc<SignedLineage>),
 }
 
 impl Message {

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use commonware_runtime::{SinkOf, StreamOf};
+use meterchain_storage::SignedLineage;
 use meterchain_transport::resolve_address;
+use tokio::sync::oneshot;
 
-use crate::NetworkConfig;
 use crate::address_book::Role;
 use crate::connection::{Connection, FrameReader, FrameWriter};
 use crate::error::PeerError;
@@ -16,6 +17,7 @@ use crate::relay::Route;
 use crate::runtime::{Runtime, run_blocking, run_with_timeout};
 use crate::shared::NetworkState;
 use crate::verifier::{BranchConflict, FinalityVerifier, are_conflicting};
+use crate::{LineageOffer, NetworkConfig};
 
 /// The limit for each step of a handshake that delays the attempts at other peers.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -34,7 +36,6 @@ const LARGE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) struct Peer<E: Runtime> {
     pub address: String,
     pub name: String,
-    is_producer: bool,
     pub status: Box<PeerStatus>,
     pub position: Position,
     /// The time that the peer took to answer `Hello`.
@@ -74,8 +75,6 @@ impl<E: Runtime> Peer<E> {
             Ok(peer)
         };
         let result: Result<Self, PeerError> = connection.await;
-        shared.record_start_evidence(address, result.as_ref().map(|peer| peer.is_producer));
-        shared.unasked_seeds.lock().remove(address);
         let peer = result.inspect_err(|error| shared.record_failure(address, error))?;
         shared.status.send_if_modified(|status| {
             status.parent_name.is_none()
@@ -138,7 +137,23 @@ impl<E: Runtime> Peer<E> {
         )
         .await?;
         let round_trip = (context.current().duration_since(start_time)).unwrap_or_default();
-        shared.check_hello(&hello)?;
+        let verdict = shared.check_hello(&hello);
+        if let Err(PeerError::OtherIncarnation { actual, expected }) = &verdict
+            && actual.number > expected.number
+        {
+            read_status(context, &mut reader, timeout).await?;
+            let signed_lineage = read_lineage(context, &mut reader).await?;
+            let (acceptance, accepted) = oneshot::channel();
+            let offer = LineageOffer {
+                address: address.to_owned(),
+                signed_lineage,
+                acceptance,
+            };
+            if shared.offer_sender.send(offer).await.is_ok() && accepted.await.is_ok() {
+                std::future::pending::<()>().await;
+            }
+        }
+        verdict?;
         let (status, position) = read_status(context, &mut reader, timeout).await?;
         shared
             .addresses
@@ -147,7 +162,6 @@ impl<E: Runtime> Peer<E> {
         Ok(Self {
             address: address.to_owned(),
             name: hello.node_name,
-            is_producer: hello.is_producer,
             status,
             position,
             round_trip,
@@ -156,8 +170,8 @@ impl<E: Runtime> Peer<E> {
         })
     }
 
-    /// Verifies and records the peer's certified header if it is new. One of another branch is never
-    /// recorded, because the node would fetch that branch and pass its certificate on.
+    /// Verifies and records the peer's certified header if it is new. One that contradicts this node's
+    /// chain is never recorded, because the node would fetch that branch and pass its certificate on.
     async fn verify_status(
         &mut self,
         context: &E,
@@ -166,56 +180,56 @@ impl<E: Runtime> Peer<E> {
         let Some(tip) = self.status.certified.clone() else {
             return Ok(());
         };
-        let is_latest = || {
-            (shared.verifier.get_highest_header())
-                .is_none_or(|own| tip.header.slot > own.header.slot)
-        };
-        // A recovery can undo a change of epoch. Retired keys can sign the same headers, so only a
-        // seed is believed.
-        let is_seed = shared.config.seed_addresses.contains(&self.address);
-        let relation = compare_tip(shared, &tip);
-        match relation {
-            TipRelation::Known => return Ok(()),
-            TipRelation::RetiredBranch if is_seed && is_latest() => {}
-            TipRelation::RetiredBranch | TipRelation::OlderBranch => {
-                return Err(PeerError::OtherBranch);
-            }
-            TipRelation::Unrecorded | TipRelation::OtherBranch => {}
+        let (header, applied) = (&tip.header, shared.local.borrow().header.clone());
+        let highest = (shared.verifier.get_highest_header()).map(|own| own.header);
+        if highest.as_ref().is_some_and(|own| own.id() == header.id()) {
+            return Ok(());
         }
-        let branch = match self.verify_branch(context, shared, &tip, usize::MAX).await {
-            Ok(_) if relation == TipRelation::OtherBranch => {
-                let (known, received) = (None, tip.clone());
-                shared.report_conflict(BranchConflict { known, received }, is_latest());
-                return Err(PeerError::OtherBranch);
-            }
-            // The branches can have different producers in the same epoch.
-            Err(PeerError::Finality(_)) if is_seed && is_latest() => {
-                self.verify_branch(context, shared, &tip, 1).await?
-            }
-            result => result?,
+        let contradicts_applied = are_conflicting(header, &applied)
+            || (header.height < applied.height
+                && matches!(shared.history.read_header(header.height), Ok(Some(own)) if own.id() != header.id()));
+        let is_ancestor = (highest.as_ref())
+            .is_some_and(|own| header.height < own.height && !are_conflicting(header, own));
+        if is_ancestor && !contradicts_applied {
+            return Ok(());
+        }
+        // Retired keys can sign any header of their epoch, and must not stop the node.
+        let is_retired = |epoch| {
+            let highest = shared.verifier.get_highest_header();
+            epoch < highest.map_or(applied.epoch, |own| own.header.epoch)
         };
-        // Another handshake can have recorded a header since `compare_tip`.
-        if let Err(conflict) = shared.verifier.merge_branch(&branch) {
-            let is_retired = (shared.verifier.get_highest_header())
-                .is_some_and(|own| conflict.received.header.epoch < own.header.epoch);
-            if is_latest() && (is_seed || !is_retired) {
-                shared.report_conflict(*conflict, true);
-            }
+        if is_retired(header.epoch) {
             return Err(PeerError::OtherBranch);
         }
-        shared.delivery_signal.notify_one();
-        Ok(())
+        let branch = self.verify_branch(context, shared, &tip).await?;
+        let conflict = match contradicts_applied {
+            true => BranchConflict {
+                known: None,
+                received: tip,
+            },
+            false => match shared.verifier.merge_branch(&branch) {
+                Ok(()) => {
+                    shared.delivery_signal.notify_one();
+                    return Ok(());
+                }
+                Err(conflict) => *conflict,
+            },
+        };
+        // Another handshake can have recorded a later epoch meanwhile.
+        if !is_retired(conflict.received.header.epoch) {
+            shared.conflict.send_replace(Some(conflict));
+        }
+        Err(PeerError::OtherBranch)
     }
 
-    /// Verifies `tip` with the first `epoch_count` known producer sets and the peer's later ones.
+    /// Verifies `tip` with the known producer sets and the peer's later ones.
     async fn verify_branch(
         &mut self,
         context: &E,
         shared: &NetworkState,
         tip: &CertifiedHeader,
-        epoch_count: usize,
     ) -> Result<Arc<FinalityVerifier>, PeerError> {
-        let branch = Arc::new(shared.verifier.create_branch(epoch_count));
+        let branch = Arc::new(shared.verifier.create_branch());
         while branch.get_latest_epoch() < tip.header.epoch {
             self.fetch_boundaries(context, shared, &branch).await?;
         }
@@ -260,49 +274,6 @@ impl<E: Runtime> Peer<E> {
     }
 }
 
-/// How a peer's unverified highest block relates to this node's chain.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum TipRelation {
-    /// This node has it, or cannot compare it.
-    Known,
-    /// It contradicts no applied block, and its slot is later than that of the highest header.
-    Unrecorded,
-    /// It contradicts an applied block.
-    OtherBranch,
-    /// It contradicts no applied block, but the highest header, whose slot is not earlier.
-    OlderBranch,
-    /// It is not on this chain, and belongs to an epoch that has ended.
-    RetiredBranch,
-}
-
-fn compare_tip(shared: &NetworkState, tip: &CertifiedHeader) -> TipRelation {
-    let tip = &tip.header;
-    let applied = shared.local.borrow().header.clone();
-    let highest = (shared.verifier.get_highest_header()).map(|own| own.header);
-    if highest.as_ref().is_some_and(|own| own.id() == tip.id()) {
-        return TipRelation::Known;
-    }
-    let is_first = highest.is_none();
-    let highest = highest.unwrap_or(applied.clone());
-    let contradicts_log = || {
-        tip.height <= highest.height
-            && matches!(shared.history.read_header(tip.height), Ok(Some(own)) if own.id() != tip.id())
-    };
-    let relation = if are_conflicting(tip, &applied) || contradicts_log() {
-        TipRelation::OtherBranch
-    } else if is_first || tip.slot > highest.slot {
-        TipRelation::Unrecorded
-    } else if are_conflicting(tip, &highest) {
-        TipRelation::OlderBranch
-    } else {
-        return TipRelation::Known;
-    };
-    if tip.epoch < highest.epoch {
-        return TipRelation::RetiredBranch;
-    }
-    relation
-}
-
 /// Sends `hello`, and returns the peer's.
 pub(crate) async fn exchange_hellos<E: Runtime>(
     context: &E,
@@ -333,6 +304,18 @@ pub(crate) async fn read_status<E: Runtime>(
         return Err(PeerError::Unexpected("Pong"));
     };
     Ok((status, position))
+}
+
+/// Reads the unverified message that follows the status of a peer with a higher incarnation.
+pub(crate) async fn read_lineage<E: Runtime>(
+    context: &E,
+    reader: &mut FrameReader<E>,
+) -> Result<SignedLineage, PeerError> {
+    let message = reader.read_message(context, LARGE_RESPONSE_BYTES as usize, RESPONSE_TIMEOUT);
+    match message.await? {
+        Message::Lineage(signed) => Ok(Arc::unwrap_or_clone(signed)),
+        _ => Err(PeerError::Unexpected("Lineage")),
+    }
 }
 
 /// Dials `address` with each network key in turn, until the peer accepts one.

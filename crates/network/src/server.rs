@@ -10,7 +10,7 @@ use crate::connection::{FrameReader, FrameWriter};
 use crate::error::PeerError;
 use crate::fair_pool::{FairPool, Lease};
 use crate::message::{Hello, Message};
-use crate::peer::{HANDSHAKE_TIMEOUT, MAX_ROUND_TRIP};
+use crate::peer::{HANDSHAKE_TIMEOUT, MAX_ROUND_TRIP, Peer};
 use crate::relay::serve_child;
 use crate::runtime::{Runtime, run_blocking, run_with_timeout};
 use crate::shared::NetworkState;
@@ -91,6 +91,13 @@ impl<H: Host> Server<H> {
         let hello = self
             .accept_handshake(context, source, &mut reader, &mut writer)
             .await?;
+        if let Err(PeerError::OtherIncarnation { actual, expected }) = shared.check_hello(&hello)
+            && actual.number > expected.number
+        {
+            // Only an accepting node sends its proof, so this one dials the peer in turn.
+            Peer::connect_with_timeout(context, &self.shared, &hello.address, MAX_ROUND_TRIP)
+                .await?;
+        }
         loop {
             lease.record_progress(context.current());
             let request = reader
@@ -128,7 +135,7 @@ impl<H: Host> Server<H> {
         }
     }
 
-    /// Also answers a peer of another chain, so that the peer can report the mismatch.
+    /// Also answers a peer of another chain or incarnation, so that the peer can report the mismatch.
     async fn accept_handshake<E: Runtime>(
         &self,
         context: &E,
@@ -151,8 +158,11 @@ impl<H: Host> Server<H> {
         }
         let status = Message::Status(Box::new(shared.create_peer_status()));
         let pong = shared.tree.lock().create_pong(0);
-        let frames =
-            [Message::Hello(shared.create_hello()), status, pong].map(|message| message.to_frame());
+        let lineage = (shared.history.get_highest_lineage())
+            .filter(|_| hello.incarnation.number < shared.incarnation.number);
+        let messages = [Message::Hello(shared.create_hello()), status, pong].into_iter();
+        let messages = messages.chain(lineage.map(Message::Lineage));
+        let frames = Vec::from_iter(messages.map(|message| message.to_frame()));
         if shared.check_hello(&hello).is_ok() {
             shared
                 .addresses

@@ -1,15 +1,14 @@
 //! The state that the network layer's tasks share.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use meterchain_storage::HistoryStore;
-use meterchain_types::{LocalFault, Version};
+use meterchain_types::{Incarnation, LocalFault};
 use parking_lot::Mutex;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, mpsc, watch};
 
 use crate::address_book::{AddressBook, Role};
 use crate::error::PeerError;
@@ -17,21 +16,12 @@ use crate::message::{CertifiedHeader, Hello, NodeId, PeerStatus};
 use crate::relay::Tree;
 use crate::sync::SyncState;
 use crate::verifier::{BranchConflict, FinalityVerifier};
-use crate::{LocalStatus, NetworkConfig, NetworkStatus, SyncStatus};
+use crate::{LineageOffer, LocalStatus, NetworkConfig, NetworkStatus, SyncStatus};
 
 /// The interval of heartbeats and of the checks on the parent.
 pub(crate) const TICK: Duration = Duration::from_millis(500);
 const FAILURE_SUSPENSION_TICKS: u64 = 10;
 pub(crate) const VIOLATION_SUSPENSION_TICKS: u64 = 240;
-
-/// What the handshakes of a node that has not been ready yet show about a missed recovery.
-#[derive(Default)]
-struct StartEvidence {
-    /// The seeds and producers that accept a network key of this node and do not contradict its chain.
-    compatible_addresses: BTreeSet<String>,
-    /// Whether a branch of an ended epoch has superseded this producer.
-    has_retired_branch: bool,
-}
 
 pub(crate) struct NetworkState {
     pub config: NetworkConfig,
@@ -41,8 +31,10 @@ pub(crate) struct NetworkState {
     pub status: watch::Sender<NetworkStatus>,
     pub verifier: FinalityVerifier,
     pub addresses: Mutex<AddressBook>,
-    /// The seeds with which no handshake has ended yet.
-    pub unasked_seeds: Mutex<BTreeSet<String>>,
+    /// See [`Hello::incarnation`].
+    pub incarnation: Incarnation,
+    pub offer_sender: mpsc::Sender<LineageOffer>,
+    pub offer_receiver: tokio::sync::Mutex<mpsc::Receiver<LineageOffer>>,
     pub tree: Mutex<Tree>,
     pub sync: watch::Sender<SyncState>,
     pub conflict: watch::Sender<Option<BranchConflict>>,
@@ -53,7 +45,8 @@ pub(crate) struct NetworkState {
     /// Signals that the node has transactions to forward.
     pub forwarding_signal: Notify,
     pub large_response_lock: tokio::sync::Mutex<()>,
-    start_evidence: Mutex<StartEvidence>,
+    /// Whether `incarnation` has abandoned the node's blocks. It then only tells peers of that incarnation.
+    is_abandoned: bool,
     advertised_address: String,
     rng: Mutex<ChaCha8Rng>,
 }
@@ -86,7 +79,12 @@ impl NetworkState {
         );
         let node_id = rng.next_u64();
         let status = watch::Sender::new(NetworkStatus::default());
+        let (offer_sender, offer_receiver) = mpsc::channel(1);
         Ok(Self {
+            incarnation: get_highest_incarnation(&history),
+            is_abandoned: history.is_abandoned(),
+            offer_sender,
+            offer_receiver: offer_receiver.into(),
             tree: Mutex::new(Tree::new(node_id, config.limits, status.clone())),
             config,
             node_id,
@@ -94,7 +92,6 @@ impl NetworkState {
             local,
             status,
             verifier,
-            unasked_seeds: Mutex::new(BTreeSet::from_iter(addresses.list_addresses())),
             addresses: Mutex::new(addresses),
             sync: watch::Sender::default(),
             conflict: watch::Sender::new(None),
@@ -102,7 +99,6 @@ impl NetworkState {
             delivery_signal: Notify::new(),
             forwarding_signal: Notify::new(),
             large_response_lock: tokio::sync::Mutex::new(()),
-            start_evidence: Mutex::default(),
             advertised_address,
             rng: Mutex::new(rng),
         })
@@ -159,62 +155,9 @@ impl NetworkState {
         }
     }
 
-    /// Passes `conflict` to the node. With `is_later`, the peer's branch has the later slot, as that
-    /// of a resumed chain has.
-    pub(crate) fn report_conflict(&self, conflict: BranchConflict, is_later: bool) {
-        let local = self.local.borrow().clone();
-        let mut evidence = self.start_evidence.lock();
-        // The ledger only logs the conflict of retired keys. They must not affect a producer that has
-        // been ready, or whose branch another peer shares.
-        if conflict.received.header.epoch < local.header.epoch {
-            let is_confirmed = local.is_ready || !evidence.compatible_addresses.is_empty();
-            if (local.is_producer && is_confirmed) || self.is_superseded() {
-                return;
-            }
-            evidence.has_retired_branch |= local.is_producer;
-        }
-        if is_later {
-            let height = Some(self.verifier.get_certified_height());
-            (self.status).send_modify(|status| status.superseded_height = height);
-        }
-        self.conflict.send_replace(Some(conflict));
-    }
-
-    /// Records the outcome of a connection to `address`. `Ok` holds whether the peer is a producer.
-    pub(crate) fn record_start_evidence(&self, address: &str, outcome: Result<bool, &PeerError>) {
-        if self.local.borrow().is_ready {
-            return;
-        }
-        let is_seed = (self.config.seed_addresses.iter()).any(|seed| seed == address);
-        let mut evidence = self.start_evidence.lock();
-        match outcome {
-            Ok(is_producer) if is_producer || is_seed => {
-                evidence.compatible_addresses.insert(address.to_owned());
-                if std::mem::take(&mut evidence.has_retired_branch) {
-                    (self.status).send_modify(|status| status.superseded_height = None);
-                }
-            }
-            Err(PeerError::OtherBranch) => drop(evidence.compatible_addresses.remove(address)),
-            _ => {}
-        }
-    }
-
-    /// Returns why the node may have missed a recovery, if its peers have given a reason.
-    pub(crate) fn find_exclusion_reason(&self) -> Option<&'static str> {
-        let has_later_branch = self.status.borrow().superseded_height.is_some();
-        (has_later_branch && !self.serves_history())
-            .then_some("a peer has another branch with later slots")
-    }
-
-    /// Returns whether the highest header may be abandoned, so that no other node must get it.
-    pub(crate) fn is_superseded(&self) -> bool {
-        let superseded_height = self.status.borrow().superseded_height;
-        superseded_height.is_some_and(|height| self.verifier.get_certified_height() <= height)
-    }
-
     /// Returns whether peers may have this node's blocks and snapshots.
     pub(crate) fn serves_history(&self) -> bool {
-        !self.has_stopped.load(Ordering::Relaxed) && !self.is_superseded()
+        !self.has_stopped.load(Ordering::Relaxed)
     }
 
     /// Gives `address` the lowest priority for a time that depends on `error`.
@@ -222,10 +165,11 @@ impl NetworkState {
         let mut addresses = self.addresses.lock();
         match error {
             PeerError::OwnAddress => addresses.record_own_address(address),
-            PeerError::Declined => {}
+            PeerError::Declined | PeerError::Abandoned => {}
             PeerError::Unauthenticated
             | PeerError::SlowAuthentication(_)
-            | PeerError::HandshakeTimeout(_) => {
+            | PeerError::HandshakeTimeout(_)
+            | PeerError::OtherIncarnation { .. } => {
                 addresses.suspend_address(address, FAILURE_SUSPENSION_TICKS);
                 if addresses.record_warning(address) {
                     tracing::warn!(address, %error, "cannot connect to a peer");
@@ -266,12 +210,22 @@ impl NetworkState {
         if hello.node_id == self.node_id && hello.node_name == self.config.node_name {
             return Err(PeerError::OwnAddress);
         }
-        self.check_reachable(&hello.node_name)
+        self.check_reachable(&hello.node_name)?;
+        if hello.incarnation != self.incarnation {
+            return Err(PeerError::OtherIncarnation {
+                actual: hello.incarnation,
+                expected: self.incarnation,
+            });
+        }
+        match self.is_abandoned {
+            true => Err(PeerError::Abandoned),
+            false => Ok(()),
+        }
     }
 
     pub(crate) fn create_hello(&self) -> Hello {
         Hello {
-            version: Version,
+            incarnation: self.incarnation,
             chain_id: self.config.chain_id,
             node_id: self.node_id,
             node_name: self.config.node_name.clone(),
@@ -281,11 +235,12 @@ impl NetworkState {
     }
 
     pub(crate) fn create_peer_status(&self) -> PeerStatus {
-        let mut status = self.tree.lock().describe_position();
-        if !self.is_superseded() {
-            status.certified = self.verifier.get_highest_header();
-            status.is_ready = self.local.borrow().is_ready;
+        if self.is_abandoned {
+            return PeerStatus::default();
         }
+        let mut status = self.tree.lock().describe_position();
+        status.certified = self.verifier.get_highest_header();
+        status.is_ready = self.local.borrow().is_ready;
         // A history that cannot be read has nothing to serve; the node reports the fault itself.
         if let (true, Ok(Some(first_height)), Ok(Some(stored_height))) = (
             self.serves_history(),
@@ -309,4 +264,12 @@ impl NetworkState {
     pub(crate) fn draw_one_in(&self, denominator: u32) -> bool {
         self.rng.lock().random_ratio(1, denominator)
     }
+}
+
+/// Returns the incarnation that a node with `history` names in its [`Hello`].
+pub(crate) fn get_highest_incarnation(history: &HistoryStore) -> Incarnation {
+    let signed = history.get_highest_lineage();
+    signed.map_or_else(Incarnation::default, |signed| {
+        signed.lineage().get_current()
+    })
 }

@@ -27,11 +27,6 @@ pub struct NetworkStatus {
     pub ready_height: Option<u64>,
     /// The highest certified height that any peer, ready or not, has reported in a handshake.
     pub handshake_height: u64,
-    /// The height that the node needed next when it last found only peers that had pruned it.
-    pub pruned_height: u64,
-    /// The node's certified height when a peer last proved another branch with a later slot. Blocks
-    /// up to this height may be abandoned.
-    pub superseded_height: Option<u64>,
     /// Present while blocks are fetched by range.
     pub sync: Option<SyncProgress>,
     /// Present while a snapshot is downloaded.

@@ -1,5 +1,5 @@
 //! Asks every known peer for its highest certificate, before a restarted producer votes, and the
-//! seeds before a snapshot is downloaded.
+//! seeds for their incarnation before a long catch-up.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,15 +15,10 @@ use crate::shared::NetworkState;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Connects once to each seed, which reveals whether the first peer that answered was of an abandoned
-/// branch. Returns the highest certified height that a seed stores.
-pub(crate) async fn survey_seeds<E: Runtime>(context: &E, shared: &Arc<NetworkState>) -> u64 {
-    let attempts = (shared.config.seed_addresses.iter()).map(async |address| {
-        let peer = Peer::connect(context, shared, address).await;
-        peer.map_or(0, |peer| peer.status.stored_height)
-    });
-    let stored_height = join_all(attempts).await.into_iter().max().unwrap_or(0);
-    stored_height.min(shared.verifier.get_certified_height())
+/// Connects once to each seed, because the first peer that answered can have missed a recovery.
+pub(crate) async fn survey_seeds<E: Runtime>(context: &E, shared: &Arc<NetworkState>) {
+    let addresses = shared.config.seed_addresses.iter();
+    join_all(addresses.map(|address| Peer::connect(context, shared, address))).await;
 }
 
 /// Connects to each address that is known or learned within `window`, until it has answered. The

@@ -120,12 +120,10 @@ impl FinalityVerifier {
         self.proven.lock().record_header(certified);
     }
 
-    /// Returns a verifier for a peer's branch. It has no headers, and the first `epoch_count` of the
-    /// known producer sets.
-    pub(crate) fn create_branch(&self, epoch_count: usize) -> Self {
-        let epochs = self.proven.lock().epochs.clone();
+    /// Returns a verifier for a peer's branch. It has the known producer sets, and no headers.
+    pub(crate) fn create_branch(&self) -> Self {
         let proven = ProvenChain {
-            epochs: epochs.into_iter().take(epoch_count).collect(),
+            epochs: self.proven.lock().epochs.clone(),
             boundaries: BTreeMap::new(),
             highest: None,
         };

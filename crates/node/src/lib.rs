@@ -14,6 +14,7 @@ mod config;
 mod config_comments;
 mod evidence;
 mod forwarding;
+mod incarnation;
 mod ledger;
 mod mailbox;
 mod maintenance;
@@ -40,6 +41,7 @@ pub use config::{
     StorageConfig,
 };
 pub use evidence::{Evidence, ReplayOutcome};
+pub use incarnation::NewIncarnation;
 pub use meterchain_api::{SyncPhase, SyncReport};
 pub use metrics::NodeMetrics;
 pub use node::Node;

@@ -16,10 +16,6 @@ const SURVEY_WINDOW: Duration = Duration::from_secs(1);
 /// A disk with an old last block may be a backup, and a longer wait adds little to its outage.
 const OLD_BLOCK_SURVEY_WINDOW: Duration = Duration::from_secs(4);
 const OLD_BLOCK_AGE_US: u64 = 10_000_000;
-/// The interval at which a producer that is not in the mesh yet checks the answers of its seeds.
-const SEED_CHECK_INTERVAL: Duration = Duration::from_millis(20);
-/// After this time, a seed whose handshake has not ended no longer keeps a producer out of the mesh.
-const SEED_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns the status of a node that starts at `start_time_us` with `local_status`.
 pub(crate) fn create_chain_status(
@@ -32,9 +28,7 @@ pub(crate) fn create_chain_status(
     ChainStatus {
         certificate: network.get_highest_certificate(),
         has_recent_block,
-        // The other producers would adopt a certificate that a recovery has abandoned meanwhile.
-        // A recent block is no exception, because a machine can restore the clock of its shutdown.
-        is_mesh_deferred: local_status.header.height > 0 && local_status.epoch.producers.len() > 1,
+        is_mesh_deferred: network.is_abandoned(),
         ..ChainStatus::default()
     }
 }
@@ -55,38 +49,19 @@ pub(crate) async fn publish_chain_status(
     let mut survey = pin!(network.survey_peers(&context, window).fuse());
     let mut network_status = network.subscribe();
     let mut is_surveyed = false;
-    let mut is_mesh_deferred = chain_status.borrow().is_mesh_deferred;
-    let seed_deadline = context.current() + SEED_ANSWER_TIMEOUT;
-    let mut logged_reason = None;
     loop {
         tokio::select! {
             biased;
             () = &mut survey => is_surveyed = true,
             Ok(()) = local_status.changed() => {}
             Ok(()) = network_status.changed() => {}
-            () = async { context.sleep(SEED_CHECK_INTERVAL).await }, if is_mesh_deferred => {}
-        }
-        if is_mesh_deferred && (network.has_asked_seeds() || context.current() >= seed_deadline) {
-            let reason = network.find_exclusion_reason();
-            is_mesh_deferred = reason.is_some();
-            if is_mesh_deferred && std::mem::replace(&mut logged_reason, reason) != reason {
-                tracing::warn!(
-                    reason,
-                    "not connecting to the other producers: this node may have missed a recovery"
-                );
-            }
         }
         let local = local_status.borrow_and_update().clone();
-        // The gate passes the certificate to every producer, and the first one can be abandoned.
-        let certificate = match is_surveyed || network.has_asked_seeds() {
-            true => network.get_highest_certificate(),
-            false => chain_status.borrow().certificate.clone(),
-        };
         let status = ChainStatus {
-            certificate,
+            certificate: network.get_highest_certificate(),
             is_surveyed,
+            is_mesh_deferred: network.is_abandoned(),
             has_recent_block,
-            is_mesh_deferred,
             applied_round: (local.header.next_epoch.is_none())
                 .then_some((local.header.epoch, local.header.view)),
             live_epoch: local.is_ready.then_some(local.epoch.epoch),

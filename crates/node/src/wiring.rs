@@ -13,7 +13,7 @@ use meterchain_consensus::{ConsensusConfig, EpochStart, MeshReceiver, RuntimeCon
 use meterchain_mempool::{Admission, Mempool};
 use meterchain_network::{LocalStatus, Network, NetworkConfig};
 use meterchain_platform::WallClock;
-use meterchain_storage::snapshot::TrustAnchor;
+use meterchain_storage::{HistoryStore, TrustAnchor};
 use meterchain_types::{BlockEntry, FinalBlock, LocalFault};
 use tokio::sync::{mpsc, watch};
 use tracing::error;
@@ -21,6 +21,7 @@ use tracing::error;
 use crate::committer::{Commit, Committer};
 use crate::evidence::find_conflict_evidence;
 use crate::forwarding::{Forwarder, Inbox};
+use crate::incarnation::check_lineage_offers;
 use crate::ledger::{Ledger, LedgerInputs, LedgerServices, LedgerStop};
 use crate::mailbox::LedgerMailbox;
 use crate::maintenance::run_checkpoints;
@@ -125,12 +126,11 @@ impl<E: RuntimeContext> Wiring<'_, E> {
     ) -> anyhow::Result<(Network, RelayInputs)> {
         let (stream_messages, messages) = mpsc::channel(STREAM_QUEUE_LENGTH);
         let (range_sender, ranges) = mpsc::channel(1);
-        let genesis_epoch = Arc::new(trust_anchor.epoch.clone());
         let host = RelayHost {
             snapshots: self.snapshots.clone(),
             importer: SnapshotImporter::new(
                 self.context.child("snapshot_import"),
-                trust_anchor,
+                trust_anchor.clone(),
                 self.resources.history.clone(),
                 self.resources.state_store.clone(),
                 self.mailbox.clone(),
@@ -147,7 +147,13 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             self.status.local_status.subscribe(),
         )
         .await?;
-        network.record_genesis_epoch(genesis_epoch);
+        network.record_genesis_epoch(Arc::new(trust_anchor.epoch.clone()));
+        let (history, final_state) = (
+            self.resources.history.clone(),
+            self.status.final_state.subscribe(),
+        );
+        let task = check_lineage_offers(network.clone(), trust_anchor, history, final_state);
+        self.tasks.spawn_dedicated("lineage_offers", task);
         let task = self.metrics.relay.clone().track_status(network.subscribe());
         self.tasks.spawn_shared("relay_metrics", task.map(Ok));
         let listener = self.listener.clone();
@@ -390,6 +396,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             Ledger::new(services, recovered, inputs.messages.views.clone()),
             self.chain.clone(),
             inputs,
+            self.resources.history.clone(),
             self.resources.evidence_directory.clone(),
             self.status.ledger_stop.clone(),
             connections.network,
@@ -410,16 +417,27 @@ impl<E: RuntimeContext> Wiring<'_, E> {
     }
 }
 
-/// After a divergence or a conflict the process stays up, unready, so that its state can be compared
+/// After a divergence, a conflict or a recovery that abandons its blocks, the process stays up, unready, so that its state can be compared
 /// with a peer's.
 async fn run_ledger(
     ledger: Ledger,
     chain: Chain,
     inputs: LedgerInputs,
+    history: HistoryStore,
     evidence_directory: Option<PathBuf>,
     ledger_stop: watch::Sender<Option<SyncPhase>>,
     network: Network,
 ) -> anyhow::Result<()> {
+    if history.is_abandoned() {
+        ledger_stop.send_replace(Some(SyncPhase::Conflicted));
+        let incarnation = history.get_highest_incarnation_number();
+        error!(
+            incarnation,
+            "a recovery has abandoned this node's last blocks, so it applies no more; move its data directory away, and it catches up"
+        );
+        drop((ledger, inputs));
+        return future::pending().await;
+    }
     if let Some(directory) = &evidence_directory
         && let Some(path) = find_conflict_evidence(directory)
             .map_err(|error| anyhow!("cannot read {}: {error}", directory.display()))?

@@ -8,13 +8,15 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use commonware_runtime::{Runner, tokio as runtime};
 use meterchain_consensus::{RECORD_PARTITION, has_journal_end};
-use meterchain_network::{NetworkConfig, SeedAnswer, fetch_seed_headers};
+use meterchain_network::{NetworkConfig, SeedAnswer, query_seeds};
 use meterchain_node::NodeConfig;
 use meterchain_platform::AllowAllPeers;
 use meterchain_storage::snapshot::resume_installation;
-use meterchain_storage::{DiskFileSystem, HistoryConfig, HistoryStore, StateConfig, StateStore};
+use meterchain_storage::{
+    DiskFileSystem, HistoryConfig, HistoryStore, StateConfig, StateStore, TrustAnchor,
+};
 use meterchain_transport::NetworkKeys;
-use meterchain_types::{Genesis, Hash, LocalFault};
+use meterchain_types::{Hash, LocalFault};
 
 use crate::archive::fetch_missing_blocks;
 use crate::copy_detection;
@@ -57,11 +59,13 @@ impl DataDirectory {
         };
         let history_files = DiskFileSystem::open(self.path.join("history"))?;
         let archive = (config.archive.as_ref()).map(|archive| archive.open_archive(self.chain_id));
-        Ok(HistoryStore::open_with_archive(
+        let history = HistoryStore::open_with_archive(
             Arc::new(history_files),
             history_config,
             archive.transpose()?,
-        )?)
+        )?;
+        self.adopt_pending_lineage(&history)?;
+        Ok(history)
     }
 
     /// Opens the block log and the state checkpoints, with the limits of `config`.
@@ -164,26 +168,22 @@ impl DataDirectory {
     pub(crate) fn create_query_config(
         &self,
         config: &NodeConfig,
-        genesis: &Genesis,
+        is_devnet: bool,
     ) -> anyhow::Result<NetworkConfig> {
-        let keys = read_network_keys(&config.relay.network_key_file, genesis.is_devnet)?;
+        let keys = read_network_keys(&config.relay.network_key_file, is_devnet)?;
         let (keys, peer_filter) = (NetworkKeys::new(&keys), Arc::new(AllowAllPeers));
         Ok(config.create_network_config(self.chain_id, keys, peer_filter, 0))
     }
 
-    /// Calls [`fetch_seed_headers`] for a node that is not running.
-    pub fn fetch_seed_headers(
+    /// Calls [`query_seeds`] for a node that is not running.
+    pub fn query_seeds(
         &self,
         config: &NodeConfig,
-        genesis: &Genesis,
-        height: u64,
+        anchor: &TrustAnchor,
+        is_devnet: bool,
     ) -> anyhow::Result<Vec<SeedAnswer>> {
-        let config = self.create_query_config(config, genesis)?;
-        Ok(
-            self.run_on_runtime(async |context| {
-                fetch_seed_headers(&context, &config, height).await
-            }),
-        )
+        let config = self.create_query_config(config, is_devnet)?;
+        Ok(self.run_on_runtime(async |context| query_seeds(&context, &config, anchor).await))
     }
 
     /// Durably deletes the subdirectory `name` of the consensus directory, if it exists.

@@ -42,6 +42,7 @@ impl BlockImporter {
         history: HistoryStore,
         state_store: StateStore,
     ) -> anyhow::Result<Self> {
+        let chain = chain.with_lineage(history.get_lineage());
         let head = recover_final_state(&chain, genesis, &history, &state_store)?;
         Ok(Self {
             certified: (head.clone(), 0),

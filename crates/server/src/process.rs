@@ -10,7 +10,7 @@ use commonware_runtime::{Runner as _, Supervisor as _, tokio as runtime};
 use meterchain_api::{Api, Services};
 use meterchain_consensus::SteadyContext;
 use meterchain_crypto::ProducerKeys;
-use meterchain_node::{Node, NodeConfig, NodeResources};
+use meterchain_node::{NewIncarnation, Node, NodeConfig, NodeResources};
 use meterchain_platform::{AllowAllPeers, Clocks, PeerFilter, WorkerPool};
 use meterchain_storage::snapshot::TrustAnchor;
 use meterchain_transport::{ProbeReply, bind_datagram_socket};
@@ -25,6 +25,7 @@ use crate::fault_controls::FaultInjector;
 use crate::files::read_key_file;
 use crate::genesis_summary::GenesisSummary;
 use crate::import::run_on_worker_stack;
+use crate::lineage::store_pending_lineage;
 use crate::network_keys::watch_network_keys;
 use crate::peer_probe::start_peer_probes;
 use crate::preflight::check_config;
@@ -41,9 +42,10 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
     // Once an upgrade has replaced the binary, this would name a deleted file.
     let program = std::env::current_exe();
     let result = run_runtime(config);
-    // Only a node that is starting can import from its archive.
+    // Only a node that is starting can import from its archive, or change its incarnation.
     if let Err(error) = &result
-        && let Some(LocalFault::Archive(_)) = error.downcast_ref()
+        && (error.is::<NewIncarnation>()
+            || matches!(error.downcast_ref(), Some(LocalFault::Archive(_))))
         && let Ok(program) = program
     {
         if is_terminating() {
@@ -97,7 +99,7 @@ fn run_runtime(config: NodeConfig) -> anyhow::Result<()> {
         .with_thread_stack_size(WorkerPool::STACK_BYTES)
         .with_catch_panics(false)
         .with_storage_directory(directory.get_consensus_path());
-    runtime::Runner::new(runtime_config).start(|context| {
+    let result = runtime::Runner::new(runtime_config).start(|context| {
         serve_node(
             SteadyContext::new(context, &directory.get_consensus_path()),
             config,
@@ -105,7 +107,13 @@ fn run_runtime(config: NodeConfig) -> anyhow::Result<()> {
             &directory,
             thread_count,
         )
-    })
+    });
+    if let Some(NewIncarnation(signed)) =
+        result.as_ref().err().and_then(anyhow::Error::downcast_ref)
+    {
+        store_pending_lineage(directory.get_path(), signed)?;
+    }
+    result
 }
 
 async fn serve_node(
@@ -134,10 +142,7 @@ async fn serve_node(
     }
     let (chain_id, genesis) = (summary.chain_id, &summary.genesis);
     let is_devnet = genesis.is_devnet;
-    let anchor = TrustAnchor {
-        chain_id,
-        epoch: genesis.create_epoch_config(),
-    };
+    let anchor = TrustAnchor::new(chain_id, genesis);
     let (keys, peer_filter) = (network_keys.clone(), resources.peer_filter.clone());
     let repairer = archive::PackRepairer {
         context: context.child("pack_repair"),
@@ -156,7 +161,18 @@ async fn serve_node(
         &repair_packs,
     )?;
     summary.store(&config);
-    // Releases up to 0.3.0 recorded no chain, and a producer can join without `chain create`.
+    if let Some(recovery) = history.get_lineage().get_latest()
+        && let Err(error) = directory.record_incarnation(&config, recovery.incarnation)
+        && (config.producer.is_some()
+            || history
+                .get_archive()
+                .is_some_and(|archive| archive.is_writable()))
+    {
+        warn!(
+            "{error:#}; add it yourself, so that `meterchain chain resume` never reuses this incarnation"
+        );
+    }
+    // A producer can join without `chain create`.
     if let Some(producer) = &config.producer
         && node.final_state().header.height > 0
         && let Err(error) = directory.record_chain(&producer.key_file, &config.genesis_file)

@@ -10,12 +10,21 @@ use meterchain_consensus::{
     read_journal_certificates, read_voting_record,
 };
 use meterchain_crypto::SecretKey;
+use meterchain_node::NodeConfig;
 use meterchain_storage::HistoryStore;
-use meterchain_types::{Certificate, FinalBlock};
+use meterchain_types::{Certificate, FinalBlock, Incarnation};
 
 use crate::data_directory::run_with_storage;
 use crate::files::read_key_file;
 use crate::{DataDirectory, copy_detection};
+
+/// An incarnation in which some node on this machine has started.
+pub struct StartedIncarnation {
+    /// The incarnation.
+    pub incarnation: Incarnation,
+    /// Whether that node had the producer key of the one that asks or, without a key, its name.
+    pub is_own: bool,
+}
 
 impl DataDirectory {
     /// Lets the producer with `key_file` vote from genesis on, unless it may already have voted.
@@ -78,6 +87,56 @@ impl DataDirectory {
         ])
     }
 
+    /// Records outside the data directory that the node has started in `incarnation`, so that a later
+    /// recovery from an older backup creates a new one. One writable list is enough.
+    pub(crate) fn record_incarnation(
+        &self,
+        config: &NodeConfig,
+        incarnation: Incarnation,
+    ) -> anyhow::Result<()> {
+        let (paths, node) = locate_incarnation_lists(config)?;
+        let line = format!("{} incarnation {incarnation} {node}", self.get_chain_id());
+        let add_line = |path| {
+            ChainList {
+                path,
+                line: line.clone(),
+            }
+            .add_line()
+        };
+        paths
+            .into_iter()
+            .map(add_line)
+            .reduce(Result::or)
+            .unwrap_or(Ok(()))
+    }
+
+    /// Returns what [`Self::record_incarnation`] has recorded.
+    pub fn list_started_incarnations(
+        &self,
+        config: &NodeConfig,
+    ) -> anyhow::Result<Vec<StartedIncarnation>> {
+        let (paths, own_node) = locate_incarnation_lists(config)?;
+        let prefix = format!("{} incarnation ", self.get_chain_id());
+        let parse_line = |line: &str| {
+            let (incarnation, node) = line.strip_prefix(&prefix)?.split_once(' ')?;
+            let (number, salt) = incarnation.split_once('-')?;
+            Some(StartedIncarnation {
+                incarnation: Incarnation {
+                    number: number.parse().ok()?,
+                    salt: u64::from_str_radix(salt, 16).ok()?,
+                },
+                is_own: node == own_node,
+            })
+        };
+        let mut started = Vec::new();
+        for path in paths {
+            let text = read_chain_list(&path)
+                .with_context(|| format!("cannot read {}", path.display()))?;
+            started.extend(text.lines().filter_map(parse_line));
+        }
+        Ok(started)
+    }
+
     /// Makes final each candidate in `history` that a certificate in the journal proves. A crash can
     /// leave a certificate only there, and [`Self::resume_chain`] deletes it.
     pub fn finalize_certified_candidates(&self, history: &HistoryStore) -> anyhow::Result<()> {
@@ -123,20 +182,17 @@ impl DataDirectory {
     }
 
     /// Lets the producer vote from `epoch` on, for no block up to the view `skip_through`.
-    ///
-    /// It deletes the journals, because a certificate there can name a lost block, which every leader
-    /// would have to extend.
     pub fn resume_chain(&self, epoch: u64, skip_through: u64) -> anyhow::Result<()> {
-        // The record goes first, so an interruption leaves a lost disk.
-        for name in [
-            vec![RECORD_PARTITION.to_owned()],
-            self.list_journal_names()?,
-        ]
-        .concat()
-        {
-            self.remove_partition(&name)?;
-        }
+        self.remove_votes()?;
         self.write_voting_record(epoch, skip_through)
+    }
+
+    /// Deletes the voting record and the journals. A certificate there can name a lost block, which
+    /// every leader would have to extend.
+    pub(crate) fn remove_votes(&self) -> io::Result<()> {
+        // The record goes first, so an interruption leaves a lost disk.
+        self.remove_partition(RECORD_PARTITION)?;
+        (self.list_journal_names()?.iter()).try_for_each(|name| self.remove_partition(name))
     }
 
     fn write_voting_record(&self, epoch: u64, skip_through: u64) -> anyhow::Result<()> {
@@ -165,10 +221,7 @@ struct ChainList {
 
 impl ChainList {
     fn has_line(&self) -> io::Result<bool> {
-        match fs::read_to_string(&self.path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-            result => Ok(result?.contains(&self.line)),
-        }
+        Ok(read_chain_list(&self.path)?.contains(&self.line))
     }
 
     fn add_line(&self) -> anyhow::Result<()> {
@@ -184,6 +237,24 @@ impl ChainList {
             File::open(path.with_file_name(""))?.sync_all()
         };
         append_line().with_context(|| format!("cannot add the line {line} to {}", path.display()))
+    }
+}
+
+/// Returns the lists beside the genesis file and a producer's key file, and what names the node there.
+fn locate_incarnation_lists(config: &NodeConfig) -> anyhow::Result<(Vec<PathBuf>, String)> {
+    let (mut paths, mut node) = (vec![absolute(&config.genesis_file)?], config.name.clone());
+    if let Some(producer) = &config.producer {
+        paths.push(absolute(&producer.key_file)?);
+        node = (SecretKey::from_seed(read_key_file(&producer.key_file)?).public_key()).to_string();
+    }
+    let paths = paths.iter().map(|path| path.with_added_extension("chains"));
+    Ok((paths.collect(), node))
+}
+
+fn read_chain_list(path: &Path) -> io::Result<String> {
+    match fs::read_to_string(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(String::new()),
+        result => result,
     }
 }
 

@@ -19,13 +19,22 @@ pub enum FrameFormat {
     Snapshot,
     /// Consecutive encoded final blocks.
     Blocks,
+    /// A signed lineage, then consecutive encoded final blocks of its branch.
+    ResumedBlocks,
 }
 
 impl FrameFormat {
+    /// Returns whether `file` starts with the name of this format.
+    pub fn matches_file(self, file: &dyn File) -> io::Result<bool> {
+        let length = file.get_length()?.min(self.get_tag().len() as u64);
+        Ok(read_range(file, 0..length)? == self.get_tag())
+    }
+
     fn get_tag(self) -> &'static str {
         match self {
             Self::Snapshot => "meterchain/snapshot/v1\n",
             Self::Blocks => "meterchain/blocks/v1\n",
+            Self::ResumedBlocks => "meterchain/blocks/v2\n",
         }
     }
 }
@@ -74,7 +83,7 @@ impl FrameReader {
         let create_error = |message| io::Error::new(io::ErrorKind::InvalidData, message);
         let (file_length, expected_tag) = (file.get_length()?, format.get_tag());
         let mut offset = expected_tag.len() as u64;
-        if read_range(&*file, 0..offset.min(file_length))? != expected_tag {
+        if !format.matches_file(&*file)? {
             return Err(create_error(format!(
                 "the file does not start with {:?}",
                 expected_tag.trim()

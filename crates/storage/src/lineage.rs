@@ -176,6 +176,9 @@ impl SignedLineage {
         if self.lineage.get_latest() != Some(&Recovery::new(incarnation, header)) {
             return Err(InvalidLineage::WrongBlock);
         }
+        if header.height == 0 {
+            return self.check_signatures(&anchor.operator);
+        }
         let certificate = (self.certificate.as_ref()).ok_or(InvalidLineage::WrongBlock)?;
         anchor.verify_finality(&self.boundaries, header, certificate)?;
         let (key, account) = (state_key::account(&Name::OPERATOR), &self.operator_account);

@@ -1,7 +1,9 @@
 //! What a node trusts before it has any block.
 
 use meterchain_crypto::{HeaderError, verify_header};
-use meterchain_types::{Certificate, EpochConfig, Genesis, Hash, SignedHeader};
+use meterchain_types::{Certificate, EpochConfig, Genesis, Hash, Name, SignedHeader};
+
+use crate::OperatorKeys;
 
 /// The part of the genesis against which snapshots and recoveries are verified.
 #[derive(Clone, Debug)]
@@ -10,6 +12,8 @@ pub struct TrustAnchor {
     pub chain_id: Hash,
     /// The producers of epoch 0.
     pub epoch: EpochConfig,
+    /// The operator's keys at height 0.
+    pub operator: OperatorKeys,
 }
 
 impl TrustAnchor {
@@ -21,9 +25,12 @@ impl TrustAnchor {
     /// Returns the anchor of the chain `chain_id`. `genesis` may lack its contracts, and every
     /// account except the operator's.
     pub fn new(chain_id: Hash, genesis: &Genesis) -> Self {
+        let account = (genesis.accounts.iter()).find(|account| account.name == Name::OPERATOR);
+        let operator = account.map(|account| OperatorKeys::new(&account.keys, account.threshold));
         Self {
             chain_id,
             epoch: genesis.create_epoch_config(),
+            operator: operator.unwrap_or_default(),
         }
     }
 

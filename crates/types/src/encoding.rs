@@ -39,7 +39,7 @@ pub(crate) fn create_decode_error(message: impl ToString) -> io::Error {
 
 /// Writes format 1, which is `fields`, or format 2, which appends an `extension` that differs from
 /// its default. A value that uses nothing new therefore keeps its bytes and its hash.
-pub(crate) fn write_extended<E: BorshSerialize + Default + PartialEq>(
+pub fn write_extended<E: BorshSerialize + Default + PartialEq>(
     fields: &impl BorshSerialize,
     extension: &E,
     writer: &mut impl Write,
@@ -52,7 +52,7 @@ pub(crate) fn write_extended<E: BorshSerialize + Default + PartialEq>(
 }
 
 /// Reads what [`write_extended`] wrote after its first byte, `version`.
-pub(crate) fn read_extended<F: BorshDeserialize, E: BorshDeserialize + Default + PartialEq>(
+pub fn read_extended<F: BorshDeserialize, E: BorshDeserialize + Default + PartialEq>(
     version: u8,
     reader: &mut impl Read,
 ) -> io::Result<(F, E)> {

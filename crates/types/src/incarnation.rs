@@ -7,7 +7,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::create_decode_error;
-use crate::{Hash, SignedHeader};
+use crate::{EpochConfig, Hash, SignedHeader};
 
 /// One run of the chain: from genesis or from a recovery, until the next recovery. Consensus
 /// finalizes at most one block for each height in it. The default is the run from genesis.
@@ -92,9 +92,11 @@ impl Lineage {
         self.find_incarnation(|recovery| recovery.height < height)
     }
 
-    /// Returns the incarnation of the votes in `view` of `epoch`.
-    pub fn get_incarnation_in_view(&self, epoch: u64, view: u64) -> Incarnation {
-        self.find_incarnation(|recovery| (recovery.epoch, recovery.view) < (epoch, view))
+    /// Returns the incarnation that the votes in `view` of `epoch` sign, as its headers do.
+    pub fn get_vote_incarnation(&self, epoch: &EpochConfig, view: u64) -> Incarnation {
+        let round = (epoch.epoch, view);
+        let incarnation = self.find_incarnation(|recovery| (recovery.epoch, recovery.view) < round);
+        (epoch.get_rules()).map_or(incarnation, |rules| rules.mask_incarnation(incarnation))
     }
 
     /// Returns whether the branch of `other` has this branch's block at `height`.
@@ -153,9 +155,19 @@ mod tests {
     #[test]
     fn incarnation_starts_above_the_height_of_its_recovery() {
         let lineage = create_lineage(&[(1, 100), (3, 200)]);
+        let create_epoch = |protocol_version| EpochConfig {
+            version: crate::Version,
+            epoch: 0,
+            activation_height: 1,
+            protocol_version,
+            producers: Vec::new(),
+            parameters: crate::Parameters::default(),
+        };
         let numbers = [0, 100, 101, 200, 201].map(|index| {
             let incarnation = lineage.get_incarnation_at(index);
-            assert_eq!(lineage.get_incarnation_in_view(0, index), incarnation);
+            let votes =
+                [4, 5].map(|version| lineage.get_vote_incarnation(&create_epoch(version), index));
+            assert_eq!(votes, [Incarnation::default(), incarnation]);
             incarnation.number
         });
         assert_eq!(numbers, [0, 0, 1, 1, 3]);

@@ -48,7 +48,10 @@ pub use certificate::{Certificate, FinalBlock};
 pub use change_slots::ChangeSlots;
 pub use commitment::{BodyCommitments, BodyHasher};
 pub use cost::ResourceCost;
-pub use encoding::{DecodeError, Version, decode, encode, encode_into, get_encoded_length};
+pub use encoding::{
+    DecodeError, Version, decode, encode, encode_into, get_encoded_length, read_extended,
+    write_extended,
+};
 pub use epoch::{
     EpochConfig, InvalidEpoch, MAX_BLOCK_BYTES, MAX_PRODUCERS, Parameters, Producer,
     compute_epoch_base,

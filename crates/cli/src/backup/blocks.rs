@@ -5,16 +5,20 @@ use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use bytes::Bytes;
 use futures::StreamExt;
+use meterchain_client::Client;
 use meterchain_node::NodeConfig;
 use meterchain_server::{
     BlockImporter, DataDirectory, import_from_archive, load_genesis, run_on_worker_stack,
+    select_highest_lineage,
 };
 use meterchain_storage::frame_file::{FrameFormat, FrameReader, FrameWriter};
-use meterchain_types::{FinalBlock, decode, encode};
+use meterchain_storage::{SignedLineage, TrustAnchor};
+use meterchain_types::{FinalBlock, Lineage, decode, encode};
 use serde_json::json;
 
-use super::files::{OutputFile, open_frames};
+use super::files::{OutputFile, has_format, open_frames};
 use super::source::warn_if_stale;
 use crate::options::NetworkOptions;
 use crate::output::Output;
@@ -37,6 +41,10 @@ pub enum BlocksCommand {
         /// Reads the configuration's archive instead of files
         #[arg(long, conflicts_with = "files")]
         from_archive: bool,
+        /// Follows this incarnation's branch of the archive, even if a recovery has abandoned it
+        /// [default: the highest]
+        #[arg(long, value_name = "NUMBER", requires = "from_archive")]
+        incarnation: Option<u32>,
     },
 }
 
@@ -59,8 +67,18 @@ impl BlocksCommand {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
             Self::Export(options) => options.export_blocks(output).await,
-            Self::Import { config, files, .. } => run_on_worker_stack(|| {
-                import_blocks(&meterchain_server::load_config(&config)?, &files, output)
+            Self::Import {
+                config,
+                files,
+                incarnation,
+                ..
+            } => run_on_worker_stack(|| {
+                import_blocks(
+                    &meterchain_server::load_config(&config)?,
+                    &files,
+                    incarnation,
+                    output,
+                )
             }),
         }
     }
@@ -78,7 +96,12 @@ impl ExportOptions {
             "expected --from-height {from_height} <= --to-height {to_height} <= the final height {final_height}"
         );
 
-        let mut writer = FrameWriter::new(file.open_handle()?, FrameFormat::Blocks)?;
+        let lineage = fetch_lineage(&network.client).await?;
+        let format = (lineage.as_ref()).map_or(FrameFormat::Blocks, |_| FrameFormat::ResumedBlocks);
+        let mut writer = FrameWriter::new(file.open_handle()?, format)?;
+        if let Some(lineage) = &lineage {
+            writer.append_frame(lineage)?;
+        }
         let mut blocks = pin!(download_blocks(&network.client, from_height..=to_height));
         let (mut parent_id, mut reported_at) = (None, Instant::now());
         let to_height = loop {
@@ -100,6 +123,15 @@ impl ExportOptions {
                 reported_at = Instant::now();
             }
         };
+        let decode_lineage = |bytes: Option<Bytes>| {
+            (bytes
+                .map(|bytes| decode(&bytes).map(|signed: SignedLineage| signed.lineage().clone())))
+            .transpose()
+        };
+        ensure!(
+            decode_lineage(fetch_lineage(&network.client).await?)? == decode_lineage(lineage)?,
+            "the incarnation changed during the export; repeat it"
+        );
         writer.finish()?;
         file.commit()?;
         let mut result = json!({ "from_height": from_height, "to_height": to_height });
@@ -113,25 +145,45 @@ impl ExportOptions {
     }
 }
 
-fn import_blocks(config: &NodeConfig, paths: &[PathBuf], output: Output) -> anyhow::Result<()> {
+/// Returns the selected node's signed lineage, unless its chain has never been resumed.
+async fn fetch_lineage(client: &Client) -> anyhow::Result<Option<Bytes>> {
+    match client.get_selected_node().get_bytes("/v1/lineage").await {
+        Err(error) if error.code() == Some("not_found") => Ok(None),
+        lineage => Ok(Some(lineage?)),
+    }
+}
+
+fn import_blocks(
+    config: &NodeConfig,
+    paths: &[PathBuf],
+    incarnation_number: Option<u32>,
+    output: Output,
+) -> anyhow::Result<()> {
+    let genesis = load_genesis(&config.genesis_file)?;
+    let anchor = TrustAnchor::from_genesis(&genesis);
     let mut files = paths
         .iter()
-        .map(|path| BlockFile::open(path))
+        .map(|path| BlockFile::open(path, &anchor))
         .collect::<anyhow::Result<Vec<_>>>()?;
     files.sort_by_key(|file| file.first_height);
 
-    let genesis = load_genesis(&config.genesis_file)?;
-    let chain = create_chain(genesis.compute_chain_id())?;
+    let chain = create_chain(anchor.chain_id)?;
     let directory = DataDirectory::open(&config.data_directory, &chain.id())?;
     let (snapshot_height, imported_count, header) = if files.is_empty() {
-        let import = import_from_archive(config, &genesis, &directory, chain)?;
+        let import = import_from_archive(config, &genesis, &directory, chain, incarnation_number)?;
         (import.snapshot_height, import.block_count, import.header)
     } else {
         let (history, state_store) = directory.open_stores(config)?;
+        let lineages = files.iter().filter_map(|file| file.signed_lineage.clone());
+        if let Some(signed) = select_highest_lineage(lineages.collect())? {
+            (directory.adopt_backup_lineage(&history, signed))
+                .context("cannot import the newest file")?;
+        }
+        let lineage = history.get_lineage();
         let mut importer = BlockImporter::new(chain, &genesis, history, state_store)?;
         let initial_height = importer.get_height();
         for file in &files {
-            (file.import_blocks(&mut importer))
+            (file.import_blocks(&mut importer, &lineage))
                 .with_context(|| format!("cannot import {}", file.path.display()))?;
         }
         let header = importer.finish()?;
@@ -150,25 +202,52 @@ fn import_blocks(config: &NodeConfig, paths: &[PathBuf], output: Output) -> anyh
 struct BlockFile<'a> {
     path: &'a Path,
     frames: FrameReader,
+    /// The first frame, in a file of a resumed chain.
+    signed_lineage: Option<SignedLineage>,
     first_height: u64,
 }
 
 impl<'a> BlockFile<'a> {
-    fn open(path: &'a Path) -> anyhow::Result<Self> {
-        let frames = open_frames(path, FrameFormat::Blocks)?;
-        let first: FinalBlock = decode(&frames.read_frame(0)?)
+    fn open(path: &'a Path, anchor: &TrustAnchor) -> anyhow::Result<Self> {
+        let (frames, signed_lineage) = if has_format(path, FrameFormat::ResumedBlocks) {
+            let frames = open_frames(path, FrameFormat::ResumedBlocks)?;
+            let signed = SignedLineage::decode_verified(&frames.read_frame(0)?, anchor)
+                .with_context(|| format!("the lineage of {} is invalid", path.display()))?;
+            (frames, Some(signed))
+        } else {
+            (open_frames(path, FrameFormat::Blocks)?, None)
+        };
+        let first: FinalBlock = decode(&frames.read_frame(signed_lineage.is_some().into())?)
             .with_context(|| format!("the first block of {} is malformed", path.display()))?;
         Ok(Self {
             path,
             frames,
+            signed_lineage,
             first_height: first.block.header.height,
         })
     }
 
-    fn import_blocks(&self, importer: &mut BlockImporter) -> anyhow::Result<()> {
-        for index in 0..self.frames.frame_count() {
-            let block = decode(&self.frames.read_frame(index)?)
+    /// Imports the blocks that are on the branch of the node's `lineage`.
+    fn import_blocks(&self, importer: &mut BlockImporter, lineage: &Lineage) -> anyhow::Result<()> {
+        let signed = self.signed_lineage.as_ref();
+        let file_lineage = signed.map_or_else(Lineage::default, |signed| signed.lineage().clone());
+        for index in signed.is_some().into()..self.frames.frame_count() {
+            let block: FinalBlock = decode(&self.frames.read_frame(index)?)
                 .with_context(|| format!("frame {index} is not a block"))?;
+            let height = block.block.header.height;
+            if !lineage.shares_block(&file_lineage, height) {
+                let (own, other) = (lineage.get_current(), file_lineage.get_current());
+                ensure!(
+                    other.number < own.number,
+                    "it is of incarnation {other}, and the node of incarnation {own}, which lacks its block {height}"
+                );
+                tracing::warn!(
+                    "skipping the blocks of {} from height {height} on, which incarnation {} has abandoned",
+                    self.path.display(),
+                    own.number
+                );
+                return importer.store_certified_blocks();
+            }
             importer.import_block(block)?;
         }
         ensure!(importer.is_certified(), "its last block has no certificate");

@@ -72,6 +72,11 @@ pub fn open_frames(path: &Path, format: FrameFormat) -> anyhow::Result<FrameRead
         .with_context(|| format!("cannot read {}", path.display()))
 }
 
+/// Returns whether the file at `path` is readable and has `format`.
+pub fn has_format(path: &Path, format: FrameFormat) -> bool {
+    (File::open(path).and_then(|file| format.matches_file(&file))).unwrap_or(false)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

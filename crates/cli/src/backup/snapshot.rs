@@ -146,6 +146,15 @@ async fn import_snapshot(config: &NodeConfig, path: &Path) -> anyhow::Result<Sna
         "{} holds blocks up to height {final_height}, which a snapshot would replace; move the directory away first",
         config.data_directory.display()
     );
+    if let Some(signed) = source.manifest.signed_lineage.clone() {
+        directory.adopt_backup_lineage(&history, signed)?;
+    }
+    (source.manifest.check_branch(&history.get_lineage())).with_context(|| {
+        format!(
+            "a recovery that {} knows has abandoned the snapshot; to return to its branch, move that directory away first",
+            config.data_directory.display()
+        )
+    })?;
     run_on_worker_stack(|| Ok(history.prepare_snapshot_installation(header.height)?)).context(
         "cannot restore a writer of the archive from this snapshot; run `meterchain blocks import --from-archive` instead, or, if no node has the blocks that the archive lacks, set archive.read_only for this import",
     )?;

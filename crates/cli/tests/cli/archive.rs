@@ -304,7 +304,7 @@ fn a_recovery_below_the_archive_leaves_one_history() {
     devnet.wait_for_height("f0", 260);
     assert_eq!(devnet.get_json("f0", "/v1/blocks/255"), block);
     let log = devnet.read_file("net/nodes/f0/node.log");
-    assert!(log.contains("it is of an abandoned branch"), "{log}");
+    assert!(!log.contains("installing a snapshot"), "{log}");
     let node = NodeClient::new(&devnet.get_url("p0")).unwrap();
     let snapshot = RUNTIME.block_on(node.get_bytes("/v1/archive/snapshots"));
     assert_eq!(snapshot.unwrap_err().code(), Some("not_found"));
@@ -352,7 +352,7 @@ fn an_s3_archive_needs_an_explicit_endpoint_and_credentials() {
 }
 
 #[test]
-fn an_empty_node_imports_no_unmarked_branch_that_its_seeds_have_abandoned() {
+fn an_empty_node_imports_no_branch_that_its_seeds_have_abandoned() {
     let workspace = Workspace::new();
     workspace.run_json(
         "devnet backfill --dir net --producers 1 --followers 2 --accounts 20 --worker-threads 2 --blocks 255",
@@ -378,7 +378,7 @@ fn an_empty_node_imports_no_unmarked_branch_that_its_seeds_have_abandoned() {
     devnet.run_json("blocks import --config net/nodes/f0/config.toml 255.blocks");
     devnet.wipe_node("f0");
 
-    // The producer has no archive, so the recovery marks nothing.
+    // The producer has no archive, so only its handshake tells of the recovery.
     devnet.wipe_node("p0");
     devnet.run_json("blocks import --config net/nodes/p0/config.toml 240.blocks");
     devnet.run_json("chain resume --config net/nodes/p0/config.toml --height 240");
@@ -387,13 +387,10 @@ fn an_empty_node_imports_no_unmarked_branch_that_its_seeds_have_abandoned() {
     for (name, height) in [("f1", 241), ("f0", 256)] {
         devnet.wait_for_height("p0", height);
         let import = format!("blocks import --config net/nodes/{name}/config.toml --from-archive");
-        devnet
-            .run_command(&import)
-            .expect_failure("of an abandoned branch");
+        assert_eq!(devnet.run_json(&import)["final_height"], 240);
+        devnet.wipe_node(name);
         devnet.run_verb(&format!("start {name}"));
         devnet.wait_for_height(name, height);
-        let log = devnet.read_file(&format!("net/nodes/{name}/node.log"));
-        assert!(log.contains("no seed has the archive's block 255"), "{log}");
         let [actual, expected] = [name, "p0"].map(|name| devnet.get_json(name, "/v1/blocks/241"));
         assert_eq!(actual, expected);
     }

@@ -233,10 +233,10 @@ fn an_import_that_ends_before_the_archive_does_fails() {
 }
 
 #[test]
-fn a_node_whose_seeds_do_not_answer_imports_nothing() {
+fn a_node_whose_seeds_do_not_answer_imports_the_archive() {
     let devnet = create_devnet();
     devnet.run_verb("kill p0");
-    assert_eq!(start_node(&devnet, "f1"), 0);
+    assert_eq!(start_node(&devnet, "f1"), ARCHIVED_HEIGHT);
 }
 
 #[test]
@@ -293,19 +293,11 @@ fn a_node_passes_on_a_snapshot_while_the_chain_is_halted() {
 }
 
 #[test]
-fn a_seed_confirms_the_parent_of_its_first_block_and_no_earlier_one() {
-    for distance in [1, 50] {
-        let devnet = create_devnet();
-        restore_producer_from_snapshot(&devnet, ARCHIVED_HEIGHT + distance);
-        let import = format!("blocks import {READER} --from-archive");
-        if distance == 1 {
-            assert!(start_node(&devnet, "f0") >= ARCHIVED_HEIGHT);
-        } else {
-            (devnet.run_command(&import)).expect_failure("no seed stores block 383");
-            devnet.edit_config("f1", |config| config.relay.seeds.clear());
-        }
-        assert_eq!(devnet.run_json(&import)["imported_count"], ARCHIVED_HEIGHT);
-    }
+fn the_archive_is_imported_although_no_seed_stores_its_blocks() {
+    let devnet = create_devnet();
+    restore_producer_from_snapshot(&devnet, ARCHIVED_HEIGHT + 50);
+    let result = devnet.run_json(&format!("blocks import {READER} --from-archive"));
+    assert_eq!(result["imported_count"], ARCHIVED_HEIGHT);
 }
 
 #[test]
@@ -319,24 +311,19 @@ fn chain_commands_protect_the_archived_blocks_and_name_what_they_abandon() {
         .expect_failure("the archive has the final block 383");
 
     let output = devnet.run_command(&format!("chain resume {PRODUCER} --height 0"));
-    assert!(
-        output
-            .stdout
-            .contains("only the objects that this command has logged")
-    );
-    let chain_directory = get_pack_path(&devnet, 0).with_file_name("..");
-    for key in output
-        .stderr
-        .split_whitespace()
-        .filter(|word| word.starts_with("abandoned/"))
-    {
-        std::fs::remove_file(chain_directory.join(key)).unwrap();
-    }
-    devnet.run_json(&format!("blocks import {PRODUCER} --from-archive"));
+    let undo = "blocks import --from-archive --incarnation 0";
+    assert!(output.stdout.contains(undo), "{}", output.stdout);
+    devnet.wipe_node("p0");
+    devnet.run_json(&format!("{undo} {PRODUCER}"));
     let result = devnet.run_json(&format!(
         "chain resume {PRODUCER} --height {ARCHIVED_HEIGHT}"
     ));
-    assert_eq!(result["abandoned_block_count"], 0);
+    assert_eq!(
+        [&result["abandoned_block_count"], &result["incarnation"]],
+        [0, 2]
+    );
+    let result = devnet.run_json(&format!("blocks import {READER} --from-archive"));
+    assert_eq!(result["final_height"], ARCHIVED_HEIGHT);
 }
 
 #[test]
@@ -445,8 +432,11 @@ fn recover_from_snapshot() -> (TestDevnet, u64) {
         get_pack_path(&devnet, 0).with_file_name(format!("../snapshots/{height:012}"));
     wait_until("a snapshot follows the gap", || snapshot_path.exists());
     devnet.run_verb("start p0");
+    let directory = get_pack_path(&devnet, 0).with_file_name("../incarnations");
+    let pack_name = format!("blocks/{:012}.pack", ARCHIVED_HEIGHT + 1);
     wait_until("its block is archived", || {
-        get_pack_path(&devnet, ARCHIVED_HEIGHT + 1).exists()
+        let mut entries = std::fs::read_dir(&directory).unwrap();
+        entries.any(|entry| entry.unwrap().path().join(&pack_name).exists())
     });
     (devnet, height)
 }
@@ -529,30 +519,4 @@ fn lost_blocks_fail_no_range_beside_them_and_no_verification_from_the_snapshot()
     let report = devnet.run_json(&format!("{verify} --snapshot prefix.snapshot"));
     assert_eq!(report["from_height"], height + 1);
     assert_eq!(report["nodes"][0]["verdict"], "match");
-}
-
-#[test]
-fn a_writer_revokes_the_mark_of_its_branch_while_block_time_is_ahead_of_its_clock() {
-    let devnet = create_devnet();
-    devnet.run_verb("skew --offset-ms=3600000 p0");
-    let read_slot = || {
-        devnet.get_json("p0", "/v1/status")["final_slot"]
-            .as_u64()
-            .unwrap()
-    };
-    let skewed_slot = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() * 2 + 7_000;
-    wait_until("block time is ahead", || read_slot() >= skewed_slot);
-    start_node(&devnet, "f0");
-    let block = devnet.get_json("p0", &format!("/v1/blocks/{ARCHIVED_HEIGHT}"));
-    let directory = get_pack_path(&devnet, 0)
-        .parent()
-        .unwrap()
-        .with_file_name("abandoned");
-    let mark = directory.join(format!(
-        "{ARCHIVED_HEIGHT:012}-{}",
-        block["id"].as_str().unwrap()
-    ));
-    std::fs::create_dir_all(directory).unwrap();
-    std::fs::hard_link(get_pack_path(&devnet, 256), mark.with_extension("pack")).unwrap();
-    wait_until("the mark is revoked", || mark.with_extension("1").exists());
 }

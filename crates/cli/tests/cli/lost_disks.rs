@@ -31,7 +31,16 @@ pub fn wait_for_log(devnet: &TestDevnet, node_name: &str, text: &str) {
     });
 }
 
-fn get_block_id(devnet: &TestDevnet, node_name: &str, height: u64) -> Value {
+fn remove_chain_lists(devnet: &TestDevnet) {
+    for path in [
+        "net/nodes/p0/producer.key.chains",
+        "net/genesis.json.chains",
+    ] {
+        std::fs::remove_file(devnet.get_path(path)).unwrap();
+    }
+}
+
+pub fn get_block_id(devnet: &TestDevnet, node_name: &str, height: u64) -> Value {
     let id = devnet.get_json(node_name, &format!("/v1/blocks/{height}"))["id"].take();
     assert!(id.is_string());
     id
@@ -108,14 +117,15 @@ fn emptied_producers_halt_at_the_blocks_of_a_follower_until_the_operator_resumes
     assert_eq!(get_block_id(&devnet, "p0", height), block_id);
 }
 
-/// The operator resumes from an empty disk while the follower, which knows better, is stopped.
+/// The operator overrides every check and creates the chain again while the follower, which knows better, is stopped.
 #[test]
 fn conflicting_certificates_stop_a_node_with_evidence_and_across_a_restart() {
     let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 10");
     devnet.wait_for_height("f0", 4);
     devnet.run_verb("kill p0 f0");
     devnet.wipe_node("p0");
-    devnet.run_json("chain resume --config net/nodes/p0/config.toml --height 0");
+    remove_chain_lists(&devnet);
+    devnet.run_json("chain create --config net/nodes/p0/config.toml");
     devnet.run_verb("start p0");
     devnet.wait_for_height("p0", 1);
     devnet.run_verb("start f0");
@@ -151,18 +161,10 @@ fn chain_is_not_created_or_resumed_over_known_final_blocks() {
     let devnet = TestDevnet::start("--producers 2 --accounts 10");
     let run_chain_command =
         |verb| devnet.run_command(&format!("chain {verb} --config net/nodes/p0/config.toml"));
-    let remove_chain_lists = || {
-        for path in [
-            "net/nodes/p0/producer.key.chains",
-            "net/genesis.json.chains",
-        ] {
-            std::fs::remove_file(devnet.get_path(path)).unwrap();
-        }
-    };
     // A producer whose chain an earlier release created records it at its start.
     devnet.wait_for_height("p0", 1);
     devnet.run_verb("kill p0");
-    remove_chain_lists();
+    remove_chain_lists(&devnet);
     devnet.run_verb("up --detach");
     devnet.wait_for_height("p1", 2);
     devnet.wipe_node("p0");
@@ -175,7 +177,7 @@ fn chain_is_not_created_or_resumed_over_known_final_blocks() {
     run_chain_command("create").expect_failure("producer.key.chains");
 
     // Without those files, the votes of a disk that has lost only its blocks show it.
-    remove_chain_lists();
+    remove_chain_lists(&devnet);
     copy_files(
         &devnet,
         "net/nodes/p1/data/consensus",
@@ -313,35 +315,10 @@ fn abandon_follower(devnet: &TestDevnet) {
     devnet.run_json("chain resume --config net/nodes/p0/config.toml --height 0");
 }
 
-fn wait_until_blocks_are_withheld(devnet: &TestDevnet, node_name: &str) {
+pub fn wait_until_blocks_are_withheld(devnet: &TestDevnet, node_name: &str) {
     wait_until(&format!("{node_name} serves no blocks"), || {
         get_json(&devnet.get_url(node_name), "/v1/blocks")
             .is_err_and(|error| error.code() == Some("not_ready"))
-    });
-}
-
-#[test]
-fn node_whose_peers_have_pruned_its_next_block_serves_no_blocks_until_it_gets_that() {
-    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 10");
-    devnet.wait_for_height("f0", 2);
-    devnet.run_verb("kill f0");
-    devnet.wait_for_height("p0", devnet.get_height("p0") + 8);
-    let snapshot = devnet.run_json("snapshot export --devnet net --output state.snapshot");
-    devnet.run_verb("kill p0");
-    copy_files(&devnet, "net/nodes/p0/data", "backup");
-    devnet.wipe_node("p0");
-    devnet.run_json("snapshot import --config net/nodes/p0/config.toml state.snapshot");
-    devnet.edit_config("f0", |config| config.storage.archive = true);
-    devnet.run_verb("start p0 f0");
-    wait_until_blocks_are_withheld(&devnet, "f0");
-
-    devnet.wipe_node("p0");
-    copy_files(&devnet, "backup", "net/nodes/p0/data");
-    devnet.edit_config("p0", |config| config.producer = None);
-    devnet.run_verb("start p0");
-    let path = format!("/v1/blocks/{}", snapshot["height"]);
-    wait_until("f0 serves the halted chain", || {
-        get_json(&devnet.get_url("f0"), &path).is_ok()
     });
 }
 
@@ -381,8 +358,6 @@ fn follower_of_an_undone_epoch_withholds_its_blocks_and_stops_no_restarted_produ
     devnet.wait_for_height("p0", height + 4);
 }
 
-const MESH_REFUSAL_LOG: &str = "not connecting to the other producers";
-
 /// Returns once a node that was killed at `kill_time` has only blocks that are over 10 s old.
 fn wait_until_blocks_are_old(kill_time: Instant) {
     std::thread::sleep(Duration::from_secs(12).saturating_sub(kill_time.elapsed()));
@@ -390,29 +365,14 @@ fn wait_until_blocks_are_old(kill_time: Instant) {
 
 #[test]
 fn producer_of_an_undone_epoch_withholds_its_blocks_and_stops_no_other_producer() {
-    check_return_from_an_undone_epoch(0);
-}
-
-#[test]
-fn producer_of_an_undone_epoch_stays_outside_the_mesh_with_a_clock_that_is_behind() {
-    check_return_from_an_undone_epoch(-3_600_000);
-}
-
-fn check_return_from_an_undone_epoch(clock_offset_ms: i64) {
     let devnet = TestDevnet::start("--producers 4 --accounts 10");
     devnet.run_json("epoch schedule --set deployment_delay_slots=3 --devnet net --force");
     wait_until("p3 has a block of epoch 1", || {
         devnet.get_json("p3", &format!("/v1/blocks/{}", devnet.get_height("p3")))["epoch"] == 1
     });
     devnet.run_verb("kill p0 p1 p2 p3");
-    let kill_time = Instant::now();
     for name in ["p0", "p1", "p2"] {
         devnet.wipe_node(name);
-        // No node gets p3's relay address: a probe during its first handshake would find its header.
-        let address = devnet.load_config("p3").relay.listen_address.to_string();
-        devnet.edit_config(name, |config| {
-            config.relay.seeds.retain(|seed| *seed != address)
-        });
         devnet.run_json(&format!(
             "chain resume --config net/nodes/{name}/config.toml --height 0"
         ));
@@ -421,15 +381,14 @@ fn check_return_from_an_undone_epoch(clock_offset_ms: i64) {
     for name in ["p0", "p1", "p2"] {
         wait_until("the producer is ready", || is_ready(&devnet.get_url(name)));
     }
-    let address = devnet.load_config("p0").relay.listen_address.to_string();
-    devnet.edit_config("p3", |config| {
-        config.relay.advertised_address = Some(address)
-    });
-    wait_until_blocks_are_old(kill_time);
-    devnet.run_verb(&format!("skew --offset-ms={clock_offset_ms} p3"));
+    devnet.run_verb("skew --offset-ms=-3600000 p3");
     devnet.run_verb("start p3");
     wait_until_blocks_are_withheld(&devnet, "p3");
-    wait_for_log(&devnet, "p3", MESH_REFUSAL_LOG);
+    wait_for_log(
+        &devnet,
+        "p3",
+        "a recovery has abandoned this node's last blocks",
+    );
     devnet.wait_for_height("p0", devnet.get_height("p0") + 8);
 }
 

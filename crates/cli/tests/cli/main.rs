@@ -31,6 +31,7 @@ mod owed_calls;
 mod protocol_upgrade;
 #[cfg(target_os = "linux")]
 mod proxies;
+mod recovery;
 #[cfg(target_os = "linux")]
 mod relay_port;
 mod row_evolution;

@@ -8,7 +8,6 @@ use commonware_runtime::{Error, IoBufs, Runner, Sink, Stream, Supervisor, tokio 
 use meterchain_network::message::{Hello, Message};
 use meterchain_server::{load_genesis, read_key_file};
 use meterchain_transport::NetworkKeys;
-use meterchain_types::Version;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpSocket;
@@ -41,7 +40,7 @@ static CONTEXT: LazyLock<runtime::Context> = LazyLock::new(|| {
 fn create_requests(devnet: &TestDevnet) -> Vec<u8> {
     let genesis = load_genesis(&devnet.get_path("net/genesis.json")).unwrap();
     let hello = Message::Hello(Hello {
-        version: Version,
+        incarnation: Default::default(),
         chain_id: genesis.compute_chain_id(),
         node_id: 1,
         node_name: "greedy".to_owned(),

@@ -35,8 +35,6 @@ const MAX_HEDGE_TICKS: u64 = 120;
 const REQUESTED_PROBE_COUNT: u32 = 3;
 /// The rounds over all known peers after which the next block counts as pruned everywhere.
 const MAX_PRUNED_ROUNDS: u32 = 2;
-/// A round over many peers takes minutes, so a pruned next block is also reported after this time.
-const PRUNED_REPORT_TICKS: u64 = 12;
 /// The rounds over all known peers after which the response with the next block may have any size.
 const LONG_RUN_ROUND_COUNT: u64 = 2;
 /// How long an empty node that prunes nothing waits for a peer with the whole history.
@@ -204,15 +202,7 @@ impl<E: Runtime> CatchUp<E> {
         let progress = self
             .estimator
             .record_sample(next_height.saturating_sub(1), target_height);
-        let is_pruned = self.sources.get_oldest_peer().is_some()
-            && (self.sources.get_pruned_round_count() > 0 || self.tick >= PRUNED_REPORT_TICKS)
-            && (self.operations.values()).all(|operation| operation.range.is_none());
-        self.shared.status.send_modify(|status| {
-            status.sync = Some(progress);
-            if is_pruned {
-                status.pruned_height = next_height;
-            }
-        });
+        (self.shared.status).send_modify(|status| status.sync = Some(progress));
         if self.tick.is_multiple_of(LOG_INTERVAL_TICKS) {
             tracing::info!(
                 height = progress.height,
@@ -312,7 +302,6 @@ impl<E: Runtime> CatchUp<E> {
             if peer.status.first_height > first_height {
                 self.sources.record_pruned_peer(PrunedPeer {
                     first_height: peer.status.first_height,
-                    address: peer.address,
                 });
             } else if peer.status.stored_height >= first_height {
                 let range = first_height..=last_height.min(peer.status.stored_height);

@@ -8,7 +8,8 @@ use super::snapshot::download_snapshot;
 use super::state::FetchDecision;
 use crate::runtime::{Runtime, run_with_timeout};
 use crate::shared::NetworkState;
-use crate::{Host, SnapshotPolicy};
+use crate::survey::survey_seeds;
+use crate::{Host, SnapshotPolicy, SyncStatus};
 
 /// The time for which a certified block may still be in transit from the parent or the mesh.
 const TRANSIT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -22,7 +23,7 @@ pub(crate) async fn deliver_blocks<E: Runtime>(
     shared: Arc<NetworkState>,
     host: impl Host,
 ) {
-    let mut snapshot_attempt_count: u32 = 0;
+    let (mut snapshot_attempt_count, mut has_asked_seeds) = (0_u32, false);
     loop {
         let next_height = shared.get_next_height();
         let blocks = shared.tree.lock().get_recent_blocks(next_height);
@@ -33,6 +34,10 @@ pub(crate) async fn deliver_blocks<E: Runtime>(
         }
         if !wait_for_missing_block(&context, &shared, next_height).await {
             continue;
+        }
+        if !has_asked_seeds && shared.get_sync_status() == SyncStatus::FarBehind {
+            survey_seeds(&context, &shared).await;
+            has_asked_seeds = true;
         }
         let snapshot_height = match shared.config.snapshot_policy {
             SnapshotPolicy::Preferred { min_height }
@@ -60,7 +65,7 @@ pub(crate) async fn deliver_blocks<E: Runtime>(
                 continue;
             }
             snapshot_attempt_count = snapshot_attempt_count.saturating_add(1);
-            download_snapshot(&context, &shared, &host, snapshot_attempt_count > 1).await;
+            download_snapshot(&context, &shared, &host).await;
         }
     }
 }

@@ -14,8 +14,7 @@ use crate::message::Message;
 use crate::peer::{MAX_ROUND_TRIP, Peer, RESPONSE_TIMEOUT};
 use crate::runtime::{Runtime, run_with_timeout};
 use crate::shared::NetworkState;
-use crate::survey::survey_seeds;
-use crate::{Host, SnapshotInfo, SnapshotProgress, SyncStatus};
+use crate::{Host, SnapshotInfo, SnapshotProgress};
 
 /// The number of peers that are asked for a manifest at once.
 const MAX_SOURCE_COUNT: usize = 4;
@@ -41,28 +40,15 @@ struct Offer<E: Runtime> {
 type ImportFailure = (Option<String>, PeerError);
 
 /// Installs a snapshot above the node's height, or returns after a failed attempt.
-///
-/// With `is_retry`, half of the sources are producers, because followers of release 0.3.0 that have just
-/// installed a snapshot decline.
 pub(super) async fn download_snapshot<E: Runtime>(
     context: &E,
     shared: &Arc<NetworkState>,
     host: &impl Host,
-    is_retry: bool,
 ) {
-    let seed_height = survey_seeds(context, shared).await;
     // When the host rejects parts from several peers as a whole, the faulty one is unknown. With
     // a single source it is known.
     for source_count in [MAX_SOURCE_COUNT, 1] {
-        let min_producer_count = if is_retry { source_count / 2 } else { 0 };
-        let offers = collect_offers(
-            context,
-            shared,
-            source_count,
-            min_producer_count,
-            seed_height,
-        )
-        .await;
+        let offers = collect_offers(context, shared, source_count).await;
         let result = import_snapshot(context, shared, host, offers).await;
         shared
             .status
@@ -91,13 +77,11 @@ async fn collect_offers<E: Runtime>(
     context: &E,
     shared: &Arc<NetworkState>,
     source_count: usize,
-    min_producer_count: usize,
-    seed_height: u64,
 ) -> Vec<Offer<E>> {
     let mut addresses = BTreeSet::new();
-    for index in 0..source_count {
+    for _ in 0..source_count {
         // Writing a snapshot costs CPU time, which followers can spare more easily.
-        let role = if index < min_producer_count || shared.draw_one_in(8) {
+        let role = if shared.draw_one_in(8) {
             Role::Producer
         } else {
             Role::Follower
@@ -109,7 +93,7 @@ async fn collect_offers<E: Runtime>(
     }
     let mut requests: FuturesUnordered<_> = addresses
         .iter()
-        .map(|address| request_offer(context, shared, address, seed_height))
+        .map(|address| request_offer(context, shared, address))
         .collect();
     let mut offers = Vec::new();
     while offers.is_empty()
@@ -138,17 +122,12 @@ async fn request_offer<E: Runtime>(
     context: &E,
     shared: &Arc<NetworkState>,
     address: &str,
-    seed_height: u64,
 ) -> Option<Offer<E>> {
     let mut peer = Peer::connect_with_timeout(context, shared, address, MAX_ROUND_TRIP)
         .await
         .ok()?;
     let next_height = shared.get_next_height();
-    // No header shows whether a peer far below the seeds is merely behind, or on an abandoned branch.
-    if peer.status.stored_height < next_height
-        || SyncStatus::from_heights(peer.status.stored_height, seed_height) == SyncStatus::FarBehind
-        || shared.is_superseded()
-    {
+    if peer.status.stored_height < next_height {
         return None;
     }
     let max_bytes = shared.config.limits.max_frame_bytes;
@@ -205,9 +184,6 @@ async fn import_snapshot<E: Runtime>(
     );
     let peers = offers.into_iter().map(|offer| offer.peer).collect();
     import_parts(context, shared, host, info, peers).await?;
-    if shared.is_superseded() {
-        return Err((None, PeerError::OtherBranch));
-    }
     let only_address = manifest_address.filter(|_| source_count == 1);
     host.finish_snapshot()
         .await

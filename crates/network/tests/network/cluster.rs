@@ -13,7 +13,7 @@ use meterchain_network::{
     LocalStatus, NetworkConfig, NetworkLimits, NetworkStatus, SnapshotPolicy,
 };
 use meterchain_platform::PeerFilter;
-use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem};
+use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem, SignedLineage};
 use meterchain_transport::{NetworkKeys, SecureSink, SecureStream};
 use meterchain_types::encode;
 use parking_lot::Mutex;
@@ -49,6 +49,7 @@ pub fn run_simulation(test: impl AsyncFn(Cluster)) {
                 limits: NetworkLimits::default(),
                 snapshot_policy: SnapshotPolicy::WhenPruned,
                 history_config: HistoryConfig::default(),
+                signed_lineage: None,
                 isolated_names: Arc::default(),
             })
         });
@@ -102,6 +103,7 @@ pub struct Cluster {
     pub limits: NetworkLimits,
     pub snapshot_policy: SnapshotPolicy,
     pub history_config: HistoryConfig,
+    pub signed_lineage: Option<SignedLineage>,
     /// These nodes reach only each other, and the producers among them get no new block.
     pub isolated_names: Arc<Mutex<BTreeSet<String>>>,
 }
@@ -176,6 +178,9 @@ impl Cluster {
         let history = HistoryStore::open(file_system, self.history_config.clone()).unwrap();
         let blocks = self.chain.lock().blocks.clone();
         history.append_final(&blocks[..1]).unwrap();
+        if let Some(signed) = &self.signed_lineage {
+            history.record_lineage(signed.clone()).unwrap();
+        }
         let host = TestHost {
             context: Arc::new(self.context.child("host")),
             chain: self.chain.clone(),

@@ -147,7 +147,7 @@ impl Host for TestHost {
     }
 
     async fn get_snapshot_manifest(&self) -> Option<(u64, Bytes)> {
-        // A node of release 0.3.0 that has just installed a snapshot lacks the recent history for one.
+        // This host keeps no history after a snapshot, so it has none to serve.
         let can_serve = self.state.lock().installed_snapshot_height.is_none();
         can_serve.then(|| (self.get_height(), encode(&self.get_height()).into()))
     }

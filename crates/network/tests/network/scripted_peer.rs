@@ -11,7 +11,7 @@ use meterchain_network::message::{
     CertifiedHeader, Hello, LENGTH_BYTES, Message, NodeId, PeerStatus,
 };
 use meterchain_transport::NetworkKeys;
-use meterchain_types::{BlockHeader, FinalBlock, Signature, SignedHeader, Version, decode, encode};
+use meterchain_types::{BlockHeader, FinalBlock, Signature, SignedHeader, decode, encode};
 use parking_lot::Mutex;
 
 use crate::chain::{CHAIN_ID, TestChain};
@@ -80,7 +80,7 @@ pub const BLOCK_FAULTS: [Fault; 17] = [
 
 pub fn create_hello(address: String) -> Hello {
     Hello {
-        version: Version,
+        incarnation: Default::default(),
         chain_id: CHAIN_ID,
         node_id: 1,
         node_name: SCRIPTED_NAME.to_owned(),

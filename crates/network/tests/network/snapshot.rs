@@ -114,7 +114,7 @@ fn new_node_prefers_a_snapshot_only_from_the_configured_height() {
 }
 
 #[test]
-fn new_node_takes_a_snapshot_although_every_follower_declines() {
+fn new_node_catches_up_although_every_follower_declines_a_snapshot() {
     run_simulation(async |mut cluster| {
         cluster.snapshot_policy = SnapshotPolicy::Preferred { min_height: 100 };
         cluster.limits.producer_fan_out = 20;
@@ -123,7 +123,6 @@ fn new_node_takes_a_snapshot_although_every_follower_declines() {
         for _ in 0..20 {
             cluster.add_followers(1).await;
             cluster.run_until(40, Cluster::is_converged).await;
-            assert!(has_installed_snapshot(&cluster));
         }
     });
 }

@@ -72,11 +72,7 @@ impl SnapshotImporter {
             return true;
         };
         if archive.is_writable() {
-            let Some(PrunedPeer {
-                first_height,
-                address,
-            }) = peer
-            else {
+            let Some(PrunedPeer { first_height }) = peer else {
                 return false;
             };
             let height = self.history.get_final_height().ok().flatten();
@@ -92,11 +88,7 @@ impl SnapshotImporter {
             {
                 Ok(CatchUpSource::PeerSnapshot) => {}
                 Ok(CatchUpSource::Archive) => {
-                    Restart {
-                        peer_address: address,
-                        search_count,
-                    }
-                    .record_request();
+                    Restart { search_count }.record_request();
                     let message = "it has blocks that this node needs and its peers have pruned";
                     (self.ledger).send(LedgerMessage::ImportFailed(LocalFault::Archive(
                         message.to_owned(),
@@ -130,9 +122,11 @@ impl SnapshotImporter {
 
     pub async fn begin_import(&self, manifest: Bytes) -> Result<SnapshotInfo, SnapshotRejected> {
         let (anchor, state_store) = (self.anchor.clone(), self.state_store.clone());
+        let lineage = self.history.get_lineage();
         self.run_step(move |import| {
             *import = None;
             let manifest: Manifest = decode(&manifest).map_err(InvalidSnapshot::from)?;
+            manifest.check_branch(&lineage)?;
             let info = SnapshotInfo {
                 height: manifest.header().height,
                 part_count: manifest.count_parts() as u32,

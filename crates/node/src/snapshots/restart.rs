@@ -13,9 +13,6 @@ static REQUESTED_RESTART: OnceLock<Restart> = OnceLock::new();
 
 /// A request to restart the process.
 pub struct Restart {
-    /// The peer whose blocks the import leads to. It is asked like a seed, because every seed can have
-    /// lost its disk.
-    pub peer_address: String,
     /// The searches that preceded this restart.
     pub search_count: u32,
 }
@@ -23,12 +20,8 @@ pub struct Restart {
 impl Restart {
     /// Returns the restart that started this process.
     pub fn read_previous() -> Option<Self> {
-        let value = std::env::var(VARIABLE).ok()?;
-        let (search_count, peer_address) = value.split_once(' ')?;
-        Some(Self {
-            peer_address: peer_address.to_owned(),
-            search_count: search_count.parse().ok()?,
-        })
+        let search_count = std::env::var(VARIABLE).ok()?.parse().ok()?;
+        Some(Self { search_count })
     }
 
     pub(crate) fn record_request(self) {
@@ -37,11 +30,7 @@ impl Restart {
 
     /// Returns the environment variable for the next process.
     pub fn encode_request() -> Option<(&'static str, String)> {
-        let restart = REQUESTED_RESTART.get()?;
-        Some((
-            VARIABLE,
-            format!("{} {}", restart.search_count, restart.peer_address),
-        ))
+        Some((VARIABLE, REQUESTED_RESTART.get()?.search_count.to_string()))
     }
 
     /// Returns the searches before the next restart. `has_progressed` tells whether peers have supplied
@@ -64,10 +53,7 @@ mod tests {
         let mut previous = None;
         let search_counts = [false, false, false, false, true].map(|has_progressed| {
             let search_count = Restart::compute_search_count(previous.take(), has_progressed);
-            previous = Some(Restart {
-                peer_address: String::new(),
-                search_count,
-            });
+            previous = Some(Restart { search_count });
             search_count
         });
         assert_eq!(search_counts, [8, 32, 128, 128, 8]);

@@ -46,10 +46,6 @@ impl StatusPublisher {
         };
         let (mut tracker, mut is_ready, mut is_lagging) = (SyncTracker::default(), false, false);
         let start_height = self.history.get_final_height()?.unwrap_or_default();
-        // The first handshake can end before the subscription, and no other change need follow it.
-        if self.network_status.borrow().superseded_height.is_some() {
-            self.network_status.mark_changed();
-        }
         loop {
             tokio::select! {
                 biased;
@@ -76,7 +72,6 @@ impl StatusPublisher {
             let verdict = tracker.record_observation(self.observe_node(&status, start_height));
             log_phase_change(report.phase, verdict.phase, status.header.height);
             (report.phase, report.max_delay) = (verdict.phase, verdict.max_delay);
-            report.is_branch_unknown = self.is_branch_unknown(status.header.height);
             self.listener.publish_sync_report(report.clone());
             if std::mem::replace(&mut is_lagging, verdict.is_lagging) != is_lagging {
                 self.history.set_packing_deferred(is_lagging);
@@ -115,15 +110,6 @@ impl StatusPublisher {
                 },
             },
         }
-    }
-
-    /// Only the next block shows whether a recovery has abandoned this node's branch.
-    fn is_branch_unknown(&self, height: u64) -> bool {
-        let network = self.network_status.borrow();
-        network
-            .superseded_height
-            .is_some_and(|superseded_height| height <= superseded_height)
-            || (1..network.pruned_height).contains(&height)
     }
 
     /// Returns the round-trip time to the source of final blocks: for a follower its path to a

@@ -16,10 +16,9 @@ use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::{Genesis, Hash, MAX_LIFETIME_SLOTS, SignedHeader, decode, get_slot};
 use tracing::{info, warn};
 
-use super::branch_check::BranchCheck;
-use crate::DataDirectory;
 use crate::files::load_genesis;
 use crate::import::{BlockImporter, run_on_worker_stack};
+use crate::{DataDirectory, select_highest_lineage};
 
 /// A node that can take a peer's snapshot asks the archive only if it is an hour behind.
 const MIN_LAG_SLOTS: u64 = 7_200;
@@ -59,14 +58,17 @@ pub(crate) fn catch_up_at_startup(
             check_availability(archive_config.open_archive(genesis.compute_chain_id())?)?;
             let chain = Chain::new(genesis.compute_chain_id(), WorkerPool::new(thread_count)?);
             let stores = directory.open_stores(config)?;
-            let mut query_config = config.clone();
-            (query_config.relay.seeds)
-                .extend(Restart::read_previous().map(|restart| restart.peer_address));
-            let query_seeds = |height| directory.fetch_seed_headers(&query_config, genesis, height);
-            // The archive is the only source of a follower without seeds.
-            let needs_confirmation = config.producer.is_some() || !config.relay.seeds.is_empty();
-            let check = &mut BranchCheck::new(&stores.0, &query_seeds, needs_confirmation);
-            install_latest_snapshot(config, genesis, &stores.0, &stores.1, check)?;
+            let anchor = &TrustAnchor::from_genesis(genesis);
+            directory.adopt_highest_lineage(
+                config,
+                anchor,
+                genesis.is_devnet,
+                (&stores.0, &stores.1),
+            )?;
+            if stores.0.is_abandoned() {
+                return Ok(());
+            }
+            install_latest_snapshot(config, genesis, &stores.0, &stores.1)?;
             if stores.0.get_final_height()?.unwrap_or(0) == 0
                 && policy != SnapshotPolicy::Never
                 && archive_config.read_only
@@ -77,7 +79,7 @@ pub(crate) fn catch_up_at_startup(
                 );
                 return Ok(());
             }
-            let (header, _) = import_blocks(chain, genesis, stores.0, stores.1, check)?;
+            let (header, _) = import_blocks(chain, genesis, stores.0, stores.1)?;
             info!(height = header.height, "caught up with the archive");
         }
         Ok(())
@@ -107,30 +109,49 @@ pub struct ArchiveImport {
 }
 
 /// Imports the archive up to its last block, or fails. A node that may replace its history starts from
-/// the latest snapshot above its final height.
+/// the latest snapshot above its final height. It follows the branch of `incarnation_number`, or else
+/// that of the highest incarnation.
 pub fn import_from_archive(
     config: &NodeConfig,
     genesis: &Genesis,
     directory: &DataDirectory,
     chain: Chain,
+    incarnation_number: Option<u32>,
 ) -> anyhow::Result<ArchiveImport> {
     ensure!(config.archive.is_some(), NO_ARCHIVE_MESSAGE);
     let (history, state_store) = directory.open_stores(config)?;
     let initial_height = history.get_final_height()?.unwrap_or(0);
+    let anchor = &TrustAnchor::from_genesis(genesis);
+    if let Some(number) = incarnation_number {
+        let mut lineages = history.list_archived_lineages(anchor)?;
+        lineages.retain(|signed| signed.lineage().get_current().number == number);
+        match select_highest_lineage(lineages)? {
+            Some(signed) => directory.adopt_backup_lineage(&history, signed)?,
+            None => ensure!(number == 0, "the archive has no incarnation {number}"),
+        }
+        let actual = history.get_lineage().get_current().number;
+        ensure!(
+            actual == number,
+            "the node follows incarnation {actual}, expected {number}; move its data directory away first"
+        );
+    } else {
+        directory.adopt_highest_lineage(
+            config,
+            anchor,
+            genesis.is_devnet,
+            (&history, &state_store),
+        )?;
+        ensure!(
+            !history.is_abandoned(),
+            "incarnation {} has abandoned this node's blocks; move its data directory away first",
+            history.get_highest_incarnation_number()
+        );
+    }
     let Some(last_height) = history.find_last_archived_height()? else {
         bail!("the archive has no blocks of chain {}", chain.id());
     };
-    // A backup must be restorable without the network key.
-    let query_seeds = |height| {
-        let headers = directory.fetch_seed_headers(config, genesis, height);
-        Ok(
-            (headers.inspect_err(|error| warn!("cannot ask the seeds: {error:#}")))
-                .unwrap_or_default(),
-        )
-    };
-    let check = &mut BranchCheck::new(&history, &query_seeds, false);
-    let snapshot_height = install_latest_snapshot(config, genesis, &history, &state_store, check)?;
-    let (header, replayed_height) = import_blocks(chain, genesis, history, state_store, check)?;
+    let snapshot_height = install_latest_snapshot(config, genesis, &history, &state_store)?;
+    let (header, replayed_height) = import_blocks(chain, genesis, history, state_store)?;
     ensure!(
         replayed_height >= last_height,
         "the import ended at height {}, because the archive lacks the next block and has no usable snapshot for this node, although it has blocks up to height {last_height}",
@@ -155,18 +176,14 @@ fn import_blocks(
     genesis: &Genesis,
     history: HistoryStore,
     state_store: StateStore,
-    check: &mut BranchCheck,
 ) -> anyhow::Result<(SignedHeader, u64)> {
     let mut importer = BlockImporter::new(chain, genesis, history.clone(), state_store)?;
     let mut import_branch = || {
         let height = importer.get_height();
         let branch = history.follow_archived_branch(height, read_block_id(&history, height)?)?;
-        if branch.last_height > height {
-            let last_height = check.find_confirmed_height(branch.last_height)?;
-            history.visit_archived_blocks(height + 1, last_height, |block| {
-                importer.import_block(block)
-            })?;
-        }
+        history.visit_archived_blocks(height + 1, branch.last_height, |block| {
+            importer.import_block(block)
+        })?;
         branch
             .damage
             .map_or(anyhow::Ok(()), |fault| Err(fault.into()))
@@ -190,7 +207,6 @@ fn install_latest_snapshot(
     genesis: &Genesis,
     history: &HistoryStore,
     state_store: &StateStore,
-    check: &mut BranchCheck,
 ) -> anyhow::Result<Option<u64>> {
     let archive = (history.get_archive()).context(NO_ARCHIVE_MESSAGE)?;
     let final_height = history.get_final_height()?.unwrap_or(0);
@@ -215,9 +231,7 @@ fn install_latest_snapshot(
         let result = match history.find_archived_id(height) {
             // A snapshot ahead of the archived blocks can be of a branch that a recovery abandons.
             Ok(None) => continue,
-            Ok(Some(id)) => {
-                stage_snapshot(archive, (height, id), genesis, history, state_store, check)
-            }
+            Ok(Some(id)) => stage_snapshot(archive, (height, id), genesis, history, state_store),
             Err(fault) => Err(fault.into()),
         };
         match result {
@@ -239,7 +253,6 @@ fn stage_snapshot(
     genesis: &Genesis,
     history: &HistoryStore,
     state_store: &StateStore,
-    check: &mut BranchCheck,
 ) -> anyhow::Result<StagedSnapshot> {
     let manifest: Manifest = decode(&archive.read_snapshot_object(height, None)?)?;
     ensure!(
@@ -247,11 +260,8 @@ fn stage_snapshot(
         "it is of an abandoned branch: its block has id {}, and the archived one {block_id}",
         manifest.header().id()
     );
-    let branch = history.follow_archived_branch(height, block_id)?;
-    ensure!(
-        check.find_confirmed_height(branch.last_height)? >= height,
-        "the seeds do not confirm its block"
-    );
+    // This fails if the archive's later blocks are of another branch.
+    history.follow_archived_branch(height, block_id)?;
     history.prepare_snapshot_installation(height)?;
     info!(height, "installing a snapshot from the archive");
     let part_count = manifest.count_parts() as u32;

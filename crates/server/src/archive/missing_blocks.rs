@@ -25,14 +25,16 @@ pub(crate) fn fetch_missing_blocks(
     let create_appender = || BlockAppender::new(history, anchor, checkpoint);
     let fetch_from_seed = |address: &str| {
         let mut appender = create_appender()?;
-        let network = directory.create_query_config(config, &genesis)?;
+        let network = directory.create_query_config(config, genesis.is_devnet)?;
         // The node's own runtime can be using the consensus directory.
         let storage = tempfile::tempdir_in(directory.get_path())?;
         run_with_storage(storage.path(), async |context| {
             while !appender.is_complete() {
                 let height = appender.parent.height + 1;
                 let heights = height..=checkpoint.height.max(height);
-                let blocks = network.fetch_seed_blocks(&context, address, heights).await;
+                let blocks = network
+                    .fetch_seed_blocks(&context, address, history, heights)
+                    .await;
                 let blocks = blocks.map_err(|error| anyhow!(error))?;
                 ensure!(
                     blocks.last().is_some_and(|last| last.certificate.is_some()),

@@ -2,7 +2,6 @@
 //!
 //! Nothing else waits for these threads, and none of their failures stops the node.
 
-mod branch_check;
 mod catch_up;
 mod missing_blocks;
 mod pack_repair;
@@ -17,10 +16,10 @@ use meterchain_api::Api;
 use meterchain_archive::Archive;
 use meterchain_crypto::verify_header;
 use meterchain_node::{NodeConfig, SnapshotServer};
-use meterchain_platform::{Clocks, lower_thread_priority};
+use meterchain_platform::lower_thread_priority;
 use meterchain_storage::HistoryStore;
 use meterchain_storage::snapshot::TrustAnchor;
-use meterchain_types::{Certificate, LocalFault, SignedHeader, get_slot};
+use meterchain_types::{Certificate, SignedHeader};
 
 pub(crate) use self::catch_up::catch_up_at_startup;
 pub use self::catch_up::{ArchiveImport, import_from_archive};
@@ -35,9 +34,6 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(600);
 /// Until then, the pause is this multiple of a search's duration, which grows with a directory.
 const REFRESH_INTERVAL_FACTOR: u32 = 100;
-const BRANCH_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// A branch is live while it grows and its last block is within this many slots of the clock.
-const MAX_LIVE_LAG_SLOTS: u64 = 120;
 /// A writer reads its packs back at this rate, with at least `MIN_SCRUB_INTERVAL` between two.
 const SCRUB_BYTES_PER_SECOND: u64 = 512 << 10;
 const MIN_SCRUB_INTERVAL: Duration = Duration::from_secs(10);
@@ -74,6 +70,7 @@ pub(crate) fn start_threads(
         )?;
     }
     let (archived_history, mut scrub_time) = (history.clone(), Instant::now());
+    let mut unarchived_lineage = history.get_signed_lineage();
     let failure_message = match archive.is_writable() {
         true => "cannot write to the archive",
         false => "cannot prune blocks that the archive lacks",
@@ -83,6 +80,10 @@ pub(crate) fn start_threads(
         "archiver",
         failure_message,
         move || {
+            if let Some(signed) = &unarchived_lineage {
+                archived_history.archive_lineage(signed)?;
+                unarchived_lineage = None;
+            }
             let (result, now) = (archived_history.archive_pack(), Instant::now());
             if result != Ok(true) && now >= scrub_time {
                 scrub_time = now + MIN_SCRUB_INTERVAL;
@@ -93,9 +94,7 @@ pub(crate) fn start_threads(
             Ok(result?)
         },
     )?;
-    let (api, mut checked_height) = (api.clone(), u64::MAX);
-    let (history, mut refresh_time, mut check_time) =
-        (history.clone(), Instant::now(), Instant::now());
+    let (history, mut refresh_time) = (history.clone(), Instant::now());
     start_thread(
         history.get_archive().cloned(),
         "archive_reader",
@@ -111,33 +110,13 @@ pub(crate) fn start_threads(
                 refresh_time = now + interval;
                 anyhow::Ok(())
             });
-            let check = (now >= check_time).then(|| {
-                check_time = now + BRANCH_CHECK_INTERVAL;
-                history.set_branch_live(is_branch_live(&history, &api, &mut checked_height)?);
-                history.check_archive_branch()
-            });
             let has_linked = history.link_archived_pack(&|header, certificate| {
                 is_signed(&history, &anchor, header, Some(certificate))
             })?;
             refresh.transpose()?;
-            check.transpose()?;
             Ok(has_linked)
         },
     )
-}
-
-/// Returns whether the history has grown beyond `checked_height` to a current block, and updates that.
-/// Block time can differ from the clock, so a fresh node's block is current at any slot.
-fn is_branch_live(
-    history: &HistoryStore,
-    api: &Api,
-    checked_height: &mut u64,
-) -> Result<bool, LocalFault> {
-    let height = history.get_final_height()?.unwrap_or(0);
-    let slot = get_slot(Clocks::system().wall.now_us());
-    let is_current = |header: SignedHeader| header.slot.abs_diff(slot) <= MAX_LIVE_LAG_SLOTS;
-    Ok(std::mem::replace(checked_height, height) < height
-        && (!api.is_stale() || history.read_header(height)?.is_some_and(is_current)))
 }
 
 /// Returns whether the producers of its epoch have signed `header` and `certificate`.

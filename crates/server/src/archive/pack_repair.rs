@@ -60,8 +60,12 @@ impl<E: Runtime> PackRepairer<E> {
             let result = history.restore_pack(heights.start, |height| {
                 let mut blocks = blocks.lock();
                 if blocks.is_empty() {
-                    let request =
-                        config.fetch_seed_blocks(context, address, height..=heights.end - 1);
+                    let request = config.fetch_seed_blocks(
+                        context,
+                        address,
+                        history,
+                        height..=heights.end - 1,
+                    );
                     let response = (runtime.block_on(request))
                         .inspect_err(|error| debug!(address, error, "a seed gave no blocks"));
                     blocks.extend(response.ok()?);

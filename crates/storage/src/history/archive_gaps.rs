@@ -27,9 +27,17 @@ impl HistoryStore {
         gap_height: u64,
         is_final: FinalityCheck,
     ) -> Result<Option<u64>> {
-        let (abandoned, mut attempt_count) = (link.list_abandoned_packs()?, 0);
-        let packs = self.list_archived_packs(link)?.into_iter().rev();
-        for heights in packs.filter(|heights| heights.end <= gap_height) {
+        let (abandoned, mut attempt_count) = (link.list_marked_packs()?, 0);
+        let mut packs = Vec::new();
+        for directory in link.archive.list_directories() {
+            packs.extend(self.list_directory_packs(link, &directory, usize::MAX)?);
+        }
+        packs.dedup();
+        for heights in packs
+            .into_iter()
+            .rev()
+            .filter(|heights| heights.end <= gap_height)
+        {
             if ids.read_id(heights.end)?.is_some() {
                 return Ok(Some(heights.end));
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use meterchain_archive::ReadPattern;
+use meterchain_archive::{BranchDirectory, ReadPattern};
 use meterchain_types::{FinalBlock, Hash, LocalFault, decode};
 
 use super::HistoryStore;
@@ -36,7 +36,7 @@ impl HistoryStore {
         let mut damage = None;
         if let Some(link) = &self.0.archive {
             let mut follow_branch = || {
-                let abandoned = link.list_abandoned_packs()?;
+                let abandoned = link.list_marked_packs()?;
                 loop {
                     let pack =
                         self.open_live_pack(link, &abandoned, height + 1, ReadPattern::Sparse);
@@ -67,31 +67,44 @@ impl HistoryStore {
         })
     }
 
-    /// Returns the height of the archive's last block that is not marked as abandoned. Its pack may
-    /// be damaged.
+    /// Returns the height of the archive's last block on this node's branch. Its pack may be damaged.
     pub fn find_last_archived_height(&self) -> Result<Option<u64>, LocalFault> {
-        let Some(link) = &self.0.archive else {
-            return Ok(None);
-        };
+        (self.0.archive.as_ref()).map_or(Ok(None), |link| self.find_last_height(link))
+    }
+
+    pub(super) fn find_last_height(&self, link: &ArchiveLink) -> Result<Option<u64>, LocalFault> {
         let find_height = || {
-            let abandoned = link.list_abandoned_packs()?;
+            let (abandoned, pattern) = (link.list_marked_packs()?, ReadPattern::Sparse);
             let mut last_height = None;
-            for pack in self.open_partial_packs(link, 0..u64::MAX, ReadPattern::Sparse)? {
-                let height = pack.header.heights.start;
-                match self.open_live_pack(link, &abandoned, height, ReadPattern::Sparse) {
-                    Err(error) if error.is_corruption() => {}
-                    live => last_height = last_height.max(live?.map(|(_, end)| end - 1)),
+            for directory in &link.archive.list_directories() {
+                for pack in
+                    self.open_partial_packs(link, directory, 0..directory.heights.end, pattern)?
+                {
+                    let height = pack.header.heights.start;
+                    match self.open_live_pack_in(link, directory, &abandoned, height, pattern) {
+                        Err(error) if error.is_corruption() => {}
+                        live => last_height = last_height.max(live?.map(|(_, end)| end - 1)),
+                    }
                 }
-            }
-            for heights in self.list_archived_packs(link)?.into_iter().rev() {
-                let pack = self.open_archived_pack(link, heights.start);
-                let mut live_heights =
-                    match pack.and_then(|pack| find_live_heights(&pack, &abandoned)) {
-                        Err(error) if error.is_corruption() => heights,
+                for heights in self
+                    .list_directory_packs(link, directory, usize::MAX)?
+                    .into_iter()
+                    .rev()
+                {
+                    let key = get_key(&directory.prefix, PACK_PREFIX, heights.start);
+                    let pack = link.open_pack(&key, &heights, pattern);
+                    let mut live_heights = match pack
+                        .and_then(|pack| find_live_heights(&pack, directory, &abandoned))
+                    {
+                        Err(error) if error.is_corruption() => {
+                            heights.start..heights.end.min(directory.heights.end)
+                        }
                         live_heights => live_heights?,
                     };
-                if let height @ Some(_) = live_heights.next_back() {
-                    return Ok(last_height.max(height));
+                    if let height @ Some(_) = live_heights.next_back() {
+                        last_height = last_height.max(height);
+                        break;
+                    }
                 }
             }
             Ok(last_height)
@@ -105,7 +118,7 @@ impl HistoryStore {
             return Ok(None);
         };
         let find_id = || {
-            let abandoned = link.list_abandoned_packs()?;
+            let abandoned = link.list_marked_packs()?;
             (self.open_live_pack(link, &abandoned, height, ReadPattern::Sparse)?)
                 .map(|(pack, _)| Ok(pack.read_header(height)?.0.id()))
                 .transpose()
@@ -142,27 +155,55 @@ impl HistoryStore {
         link: &ArchiveLink,
         height: u64,
     ) -> error::Result<(Pack, u64)> {
-        let (abandoned, pattern) = (link.list_abandoned_packs()?, ReadPattern::Sequential);
+        let (abandoned, pattern) = (link.list_marked_packs()?, ReadPattern::Sequential);
         if let Some(live) = self.open_live_pack(link, &abandoned, height, pattern)? {
             return Ok(live);
         }
         let heights = self.get_pack_heights(height);
-        let pack = link.open_pack(&get_key(PACK_PREFIX, heights.start), &heights, pattern)?;
+        let pack = link.open_pack(&link.get_pack_key(&heights), &heights, pattern)?;
         Ok((pack, heights.end))
     }
 
     /// Opens the pack whose block at `height` is not abandoned, and returns where such blocks end.
-    fn open_live_pack(
+    /// Until the pack with a recovery's first block is archived, that of the earlier incarnation has
+    /// the preceding blocks.
+    pub(super) fn open_live_pack(
         &self,
         link: &ArchiveLink,
         abandoned: &BTreeMap<Hash, u64>,
         height: u64,
         pattern: ReadPattern,
     ) -> error::Result<Option<(Pack, u64)>> {
+        let (end_height, mut result) = (self.get_pack_heights(height).end, None);
+        for directory in link.archive.list_directories().iter().rev() {
+            if directory.heights.start >= end_height || directory.heights.end <= height {
+                continue;
+            }
+            match self.open_live_pack_in(link, directory, abandoned, height, pattern) {
+                Err(error) if !error.is_corruption() => return Err(error),
+                live @ Ok(Some(_)) => return live,
+                failure if matches!(result, None | Some(Err(HistoryError::MissingFile { .. }))) => {
+                    result = Some(failure);
+                }
+                _ => {}
+            }
+        }
+        result.unwrap_or(Ok(None))
+    }
+
+    fn open_live_pack_in(
+        &self,
+        link: &ArchiveLink,
+        directory: &BranchDirectory,
+        abandoned: &BTreeMap<Hash, u64>,
+        height: u64,
+        pattern: ReadPattern,
+    ) -> error::Result<Option<(Pack, u64)>> {
         let heights = self.get_pack_heights(height);
         let open_pack = || -> error::Result<_> {
-            let pack = link.open_pack(&get_key(PACK_PREFIX, heights.start), &heights, pattern)?;
-            Ok((find_live_heights(&pack, abandoned)?, pack))
+            let key = get_key(&directory.prefix, PACK_PREFIX, heights.start);
+            let pack = link.open_pack(&key, &heights, pattern)?;
+            Ok((find_live_heights(&pack, directory, abandoned)?, pack))
         };
         let abandoned_id = match open_pack() {
             Ok((live, pack)) if live.contains(&height) => return Ok(Some((pack, live.end))),
@@ -171,8 +212,11 @@ impl HistoryStore {
             Err(error) if !error.is_corruption() => return Err(error),
             result => result.map(|_| None),
         };
-        for pack in self.open_partial_packs(link, heights.start..height + 1, pattern)? {
-            let (live, last_id) = (find_live_heights(&pack, abandoned)?, pack.read_last_id()?);
+        for pack in self.open_partial_packs(link, directory, heights.start..height + 1, pattern)? {
+            let (live, last_id) = (
+                find_live_heights(&pack, directory, abandoned)?,
+                pack.read_last_id()?,
+            );
             if live.contains(&height) && !matches!(abandoned_id, Ok(Some(id)) if id == last_id) {
                 return Ok(Some((pack, live.end)));
             }
@@ -181,16 +225,19 @@ impl HistoryStore {
     }
 
     /// Opens the packs in `partial-blocks/` that start within `first_heights`, except damaged ones.
-    pub(super) fn open_partial_packs(
+    fn open_partial_packs(
         &self,
         link: &ArchiveLink,
+        directory: &BranchDirectory,
         first_heights: Range<u64>,
         pattern: ReadPattern,
     ) -> error::Result<Vec<Pack>> {
-        let heights = link.list_heights(PARTIAL_PREFIX, usize::MAX)?.into_iter();
+        let heights = link
+            .list_heights(&directory.prefix, PARTIAL_PREFIX, usize::MAX)?
+            .into_iter();
         (heights.filter(|height| first_heights.contains(height)))
             .map(|height| {
-                let key = get_key(PARTIAL_PREFIX, height);
+                let key = get_key(&directory.prefix, PARTIAL_PREFIX, height);
                 let pack = link.open_pack(&key, &self.get_pack_heights(height), pattern)?;
                 pack.read_last_id().map(|_| pack)
             })
@@ -228,7 +275,16 @@ impl HistoryStore {
     }
 }
 
-fn find_live_heights(pack: &Pack, abandoned: &BTreeMap<Hash, u64>) -> error::Result<Range<u64>> {
-    let (heights, end_height) = (&pack.header.heights, abandoned.get(&pack.read_last_id()?));
-    Ok(heights.start..*end_height.unwrap_or(&heights.end))
+/// Returns the heights of `pack`, which is in `directory`, that no recovery has abandoned.
+fn find_live_heights(
+    pack: &Pack,
+    directory: &BranchDirectory,
+    abandoned: &BTreeMap<Hash, u64>,
+) -> error::Result<Range<u64>> {
+    let (heights, marked_height) = (&pack.header.heights, abandoned.get(&pack.read_last_id()?));
+    Ok(heights.start
+        ..directory
+            .heights
+            .end
+            .min(*marked_height.unwrap_or(&heights.end)))
 }

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use meterchain_archive::{Archive, ReadPattern};
+use meterchain_archive::{Archive, BranchDirectory, ReadPattern};
 use meterchain_types::{Hash, LocalFault, MAX_LIFETIME_SLOTS};
 use parking_lot::Mutex;
 
@@ -39,8 +39,6 @@ pub(super) struct ArchiveLink {
     pub scrubbed_height: AtomicU64,
     /// The first height of each damaged local pack whose repair has failed.
     pub damaged_heights: Mutex<BTreeSet<u64>>,
-    /// See [`HistoryStore::set_branch_live`].
-    pub is_branch_live: AtomicBool,
     /// Each archived pack from the block before this height on is in [`PackIds`] or in a gap.
     linked_height: AtomicU64,
     /// The last pack of each range of missing or damaged ones that linking or a read has met, and that range's heights.
@@ -55,8 +53,8 @@ pub(super) struct ArchiveLink {
     pub packs: PackCache,
 }
 
-pub(super) fn get_key(prefix: &str, height: u64) -> String {
-    format!("{prefix}{}", get_pack_name(height))
+pub(super) fn get_key(directory_prefix: &str, prefix: &str, height: u64) -> String {
+    format!("{directory_prefix}{prefix}{}", get_pack_name(height))
 }
 
 impl ArchiveLink {
@@ -68,7 +66,6 @@ impl ArchiveLink {
             verified_height: AtomicU64::new(0),
             scrubbed_height: AtomicU64::new(0),
             damaged_heights: Mutex::default(),
-            is_branch_live: AtomicBool::new(false),
             linked_height: AtomicU64::new(u64::MAX),
             gap_heights: Mutex::default(),
             accepted_gaps: Mutex::default(),
@@ -98,6 +95,12 @@ impl ArchiveLink {
         self.packs.clear();
     }
 
+    /// Returns the key of the branch's pack of `heights`.
+    pub fn get_pack_key(&self, heights: &Range<u64>) -> String {
+        let directory_prefix = self.archive.get_directory_prefix(heights.end - 1);
+        get_key(&directory_prefix, PACK_PREFIX, heights.start)
+    }
+
     /// Opens the pack at `key`, which must end where `heights` do. It is not linked.
     pub fn open_pack(&self, key: &str, heights: &Range<u64>, pattern: ReadPattern) -> Result<Pack> {
         let pack = Pack::open(RecordFile::new(key, self.archive.open_object(key, pattern)))?;
@@ -110,7 +113,13 @@ impl ArchiveLink {
     }
 
     /// Returns the heights after which the first `limit` objects below `prefix` are named.
-    pub fn list_heights(&self, prefix: &str, limit: usize) -> Result<Vec<u64>> {
+    pub fn list_heights(
+        &self,
+        directory_prefix: &str,
+        prefix: &str,
+        limit: usize,
+    ) -> Result<Vec<u64>> {
+        let prefix = &format!("{directory_prefix}{prefix}");
         let names = self.archive.list_names(prefix, limit);
         let names = names.map_err(HistoryError::wrap_io("list", prefix))?;
         Ok(Vec::from_iter(
@@ -136,17 +145,18 @@ impl ArchiveLink {
                 ))),
             }
         };
-        let pack = open_key(get_key(PACK_PREFIX, heights.start));
+        let pack = open_key(self.get_pack_key(heights));
         let first_height = match &pack {
             Ok(pack) => pack.header.heights.start,
             Err(HistoryError::MissingFile { .. } | HistoryError::Io { .. }) => heights.start,
             Err(_) => heights.end,
         };
         if first_height > heights.start {
-            for height in self.list_heights(PARTIAL_PREFIX, usize::MAX)? {
+            let directory_prefix = &self.archive.get_directory_prefix(heights.end - 1);
+            for height in self.list_heights(directory_prefix, PARTIAL_PREFIX, usize::MAX)? {
                 if (heights.start..first_height).contains(&height)
                     && let result @ (Ok(_) | Err(HistoryError::Io { .. })) =
-                        open_key(get_key(PARTIAL_PREFIX, height))
+                        open_key(get_key(directory_prefix, PARTIAL_PREFIX, height))
                 {
                     return result;
                 }
@@ -205,15 +215,19 @@ impl HistoryStore {
     }
 
     fn find_archive_start(&self, link: &ArchiveLink) -> Result<Option<HistoryStart>> {
-        let find_first_height = |limit| -> Result<_> {
-            let mut heights = link.list_heights(PACK_PREFIX, limit)?.into_iter();
-            Ok(heights.find(|height| self.get_pack_heights(*height).start == *height))
-        };
-        let first_height = match find_first_height(FIRST_NAME_COUNT)? {
-            None => find_first_height(usize::MAX)?,
-            height => height,
-        };
-        let Some(heights) = first_height.map(|height| self.get_pack_heights(height)) else {
+        let mut first_heights = None;
+        'search: for directory in link.archive.list_directories() {
+            for limit in [FIRST_NAME_COUNT, usize::MAX] {
+                let mut packs = self
+                    .list_directory_packs(link, &directory, limit)?
+                    .into_iter();
+                first_heights = packs.next();
+                if first_heights.is_some() {
+                    break 'search;
+                }
+            }
+        }
+        let Some(heights) = first_heights else {
             return Ok(None);
         };
         let open_pack = || {
@@ -235,12 +249,26 @@ impl HistoryStore {
         }))
     }
 
-    /// Returns the heights of each pack that the archive lists, in ascending order.
-    pub(super) fn list_archived_packs(&self, link: &ArchiveLink) -> Result<Vec<Range<u64>>> {
-        let heights = link.list_heights(PACK_PREFIX, usize::MAX)?.into_iter();
-        let get_heights =
-            |height| Some(self.get_pack_heights(height)).filter(|heights| heights.start == height);
-        Ok(heights.filter_map(get_heights).collect())
+    /// Returns the heights of each pack among the first `limit` of `directory` that starts on the
+    /// branch, in ascending order.
+    pub(super) fn list_directory_packs(
+        &self,
+        link: &ArchiveLink,
+        directory: &BranchDirectory,
+        limit: usize,
+    ) -> Result<Vec<Range<u64>>> {
+        let heights = link.list_heights(&directory.prefix, PACK_PREFIX, limit)?;
+        let get_heights = |height| {
+            Some(self.get_pack_heights(height))
+                .filter(|heights| heights.start == height && height < directory.heights.end)
+        };
+        Ok(heights.into_iter().filter_map(get_heights).collect())
+    }
+
+    /// Opens the branch's pack of `height`. It is not linked.
+    pub(super) fn open_archived_pack(&self, link: &ArchiveLink, height: u64) -> Result<Pack> {
+        let heights = self.get_pack_heights(height);
+        link.open_pack(&link.get_pack_key(&heights), &heights, ReadPattern::Sparse)
     }
 
     /// Links the newest archived pack that is not linked yet, and returns whether there was one. It

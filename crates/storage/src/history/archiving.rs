@@ -1,7 +1,7 @@
 //! Copies packs to the archive, and removes local ones after verifying them there.
 //!
 //! Only a complete pack ever replaces the object at a pack's key, so no order of concurrent writers
-//! loses blocks. A pack of an abandoned branch is saved before it is replaced.
+//! loses blocks. It has the same blocks, unless an older release has saved that object as abandoned.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering;
@@ -10,7 +10,7 @@ use meterchain_archive::{ReadPattern, WriteMode};
 use meterchain_types::LocalFault;
 
 use super::HistoryStore;
-use super::archive_link::{ArchiveLink, PACK_PREFIX, PARTIAL_PREFIX, get_key};
+use super::archive_link::{ArchiveLink, PARTIAL_PREFIX, get_key};
 use super::error::{HistoryError, Result};
 use super::pack::{Pack, write_pack};
 use super::record::RecordFile;
@@ -25,7 +25,7 @@ enum ArchivedCopy {
     Missing,
     /// It is damaged, or lacks blocks or the index of tags.
     Insufficient,
-    /// It has blocks of an abandoned branch, and has been saved.
+    /// Release 0.4.0 or earlier has saved it as abandoned.
     Abandoned(Box<Pack>),
 }
 
@@ -163,10 +163,14 @@ impl HistoryStore {
         is_thorough: bool,
     ) -> Result<()> {
         let heights = self.get_pack_heights(local.header.heights.start);
-        let key = get_key(PACK_PREFIX, heights.start);
+        let key = link.get_pack_key(&heights);
         let merged = match self.inspect_copy(link, &key, local, is_thorough)? {
             ArchivedCopy::Sufficient => return Ok(()),
-            ArchivedCopy::Missing => return self.upload_pack(link, &key, local, WriteMode::Create),
+            ArchivedCopy::Missing => {
+                let merged = self.merge_with_earlier_incarnation(link, local)?;
+                let pack = merged.as_ref().unwrap_or(local);
+                return self.upload_pack(link, &key, pack, WriteMode::Create);
+            }
             ArchivedCopy::Insufficient => None,
             ArchivedCopy::Abandoned(copy) => self.merge_packs(&copy, local)?,
         };
@@ -175,7 +179,8 @@ impl HistoryStore {
             return self.upload_pack(link, &key, pack, WriteMode::Replace);
         }
         // Every writer of this key has the same heights.
-        let key = get_key(PARTIAL_PREFIX, pack.header.heights.start);
+        let directory_prefix = link.archive.get_directory_prefix(heights.end - 1);
+        let key = get_key(&directory_prefix, PARTIAL_PREFIX, pack.header.heights.start);
         match self.inspect_copy(link, &key, pack, is_thorough)? {
             ArchivedCopy::Sufficient => Ok(()),
             _ => self.upload_pack(link, &key, pack, WriteMode::Replace),
@@ -218,11 +223,11 @@ impl HistoryStore {
         let inspect = || {
             let copy = link.open_pack(key, &heights, pattern)?;
             if copy.read_last_id()? != local.read_last_id()? {
-                let height = match self.find_abandoned_height(&copy)? {
-                    Some(height) => height,
-                    None => find_fork_height(&copy, local)?,
-                };
-                link.save_abandoned_pack(&copy, height)?;
+                if !(link.list_marked_packs()?).contains_key(&copy.read_last_id()?) {
+                    return Err(HistoryError::Archive(format!(
+                        "{key} has other blocks than this node, and no recovery has abandoned them; if this node is on the live branch, move that object away"
+                    )));
+                }
                 return Ok(ArchivedCopy::Abandoned(Box::new(copy)));
             }
             let can_add_tags = local.header.heights == heights && local.has_tags()?;
@@ -256,6 +261,26 @@ impl HistoryStore {
         }
     }
 
+    /// Calls [`Self::merge_packs`] with the pack in which a recovery has forked, if there is one.
+    fn merge_with_earlier_incarnation(
+        &self,
+        link: &ArchiveLink,
+        local: &Pack,
+    ) -> Result<Option<Pack>> {
+        let start = local.header.heights.start;
+        if start == self.get_pack_heights(start).start {
+            return Ok(None);
+        }
+        let abandoned = link.list_marked_packs()?;
+        let earlier = self.open_live_pack(link, &abandoned, start - 1, ReadPattern::Sequential);
+        match earlier.and_then(|earlier| {
+            earlier.map_or(Ok(None), |(pack, _)| self.merge_packs(&pack, local))
+        }) {
+            Err(error) if error.is_corruption() => Ok(None),
+            merged => merged,
+        }
+    }
+
     /// Completes `local` with the earlier blocks of `abandoned`, if those are its ancestors. After a
     /// recovery from a snapshot, no node has them.
     fn merge_packs(&self, abandoned: &Pack, local: &Pack) -> Result<Option<Pack>> {
@@ -274,15 +299,4 @@ impl HistoryStore {
         write_pack(&file, abandoned.header.heights.start..end, read_block, None)?;
         Pack::open(file).map(Some)
     }
-}
-
-/// Returns the first height from which `copy` can be of another branch than `original`.
-fn find_fork_height(copy: &Pack, original: &Pack) -> Result<u64> {
-    let Range { start, end } = copy.header.heights;
-    for height in (start.max(original.header.heights.start)..end).rev() {
-        if copy.read_header(height)?.0.id() == original.read_header(height)?.0.id() {
-            return Ok(height + 1);
-        }
-    }
-    Ok(start)
 }

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use meterchain_state::State;
 use meterchain_types::{Lineage, LocalFault};
 
 use super::HistoryStore;
 use super::error::{HistoryError, Result};
 use super::record::RecordFile;
-use crate::SignedLineage;
 use crate::file_system::FileSystem;
+use crate::{OperatorKeys, SignedLineage};
 
 const FILE_NAME: &str = "lineage";
 
@@ -73,6 +74,23 @@ impl HistoryStore {
         Ok(!has_other_id && self.get_lineage().shares_block(lineage, final_height))
     }
 
+    /// Returns whether the node follows the verified `signed` from a peer or the archive. `state` is its
+    /// latest one.
+    ///
+    /// It gives up blocks only for keys that are still the operator's in `state`. Otherwise a replaced
+    /// key could stop the chain, by resuming it from a block before the replacement.
+    pub fn accepts_lineage(
+        &self,
+        signed: &SignedLineage,
+        state: &State,
+    ) -> std::result::Result<bool, LocalFault> {
+        Ok(
+            signed.lineage().get_current().number > self.get_highest_incarnation_number()
+                && (self.is_on_branch(signed.lineage())?
+                    || (signed.check_signatures(&OperatorKeys::read(state)?)).is_ok()),
+        )
+    }
+
     /// Durably records the verified `signed`, unless its number is not the highest. The history then
     /// follows its branch or, if that lacks the final block, is abandoned. No block may be appended
     /// during the call, and none of an earlier incarnation above the fork after it.
@@ -94,6 +112,14 @@ impl HistoryStore {
             file.write_file_header(&lineages)
         })?;
         *self.0.lineages.lock() = lineages;
+        self.select_archive_branch();
         Ok(())
+    }
+
+    pub(super) fn select_archive_branch(&self) {
+        if let Some(link) = &self.0.archive {
+            link.archive.set_lineage(self.get_lineage());
+            link.reset_links();
+        }
     }
 }

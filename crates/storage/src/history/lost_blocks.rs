@@ -20,9 +20,13 @@ impl ArchiveLink {
             let (first, last) = name.split_once('-')?;
             Some(first.parse().ok()?..last.parse::<u64>().ok()?.checked_add(1)?)
         };
-        let names = self.archive.list_names(PREFIX, usize::MAX);
-        let names = names.map_err(HistoryError::wrap_io("list", PREFIX))?;
-        let ranges = Vec::from_iter(names.iter().filter_map(parse_name));
+        let mut ranges = Vec::new();
+        for directory in self.archive.list_directories() {
+            let prefix = directory.prefix + PREFIX;
+            let names = self.archive.list_names(&prefix, usize::MAX);
+            let names = names.map_err(HistoryError::wrap_io("list", &prefix))?;
+            ranges.extend(names.iter().filter_map(parse_name));
+        }
         self.lost_heights.lock().clone_from(&ranges);
         Ok(ranges)
     }
@@ -41,7 +45,12 @@ impl HistoryStore {
         let Some(heights) = heights.filter(|heights| !heights.is_empty()) else {
             return Ok(None);
         };
-        let key = format!("{PREFIX}{:012}-{:012}", heights.start, heights.end - 1);
+        let directory_prefix = link.archive.get_directory_prefix(u64::MAX);
+        let key = format!(
+            "{directory_prefix}{PREFIX}{:012}-{:012}",
+            heights.start,
+            heights.end - 1
+        );
         (link.archive.write_empty_object(&key))
             .map_err(|error| link.report_error(HistoryError::wrap_io("upload", &key)(error)))?;
         Ok(Some(heights))

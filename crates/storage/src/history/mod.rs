@@ -4,8 +4,8 @@
 //! one; `docs/internals/storage.md` describes the files. Locks are taken in the
 //! order `maintenance`, `writer`, `readers`, `catalog`.
 
-mod abandoned;
 mod ancestors;
+mod archive_branch;
 mod archive_checks;
 mod archive_gaps;
 mod archive_import;
@@ -149,7 +149,7 @@ impl HistoryStore {
         archive: Option<Archive>,
     ) -> Result<Self, LocalFault> {
         let (catalog, log) = Catalog::recover(&file_system, config.pack_block_count)?;
-        Ok(Self(
+        let store = Self(
             Arc::new(Shared {
                 lineages: StoredLineages::load(&*file_system)?.into(),
                 file_system,
@@ -168,7 +168,9 @@ impl HistoryStore {
                 archive: archive.map(ArchiveLink::new),
             }),
             false,
-        ))
+        );
+        store.select_archive_branch();
+        Ok(store)
     }
 
     /// Durably stores a block that may become final. Storing it again does nothing.

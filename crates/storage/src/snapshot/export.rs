@@ -5,8 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use meterchain_state::State;
 use meterchain_types::{
-    Block, FinalBlock, Hash, LocalFault, SEED_HISTORY_LENGTH, SignedHeader, TransactionId, Version,
-    encode,
+    Block, FinalBlock, Hash, LocalFault, SEED_HISTORY_LENGTH, SignedHeader, TransactionId, encode,
 };
 
 use super::{
@@ -37,11 +36,11 @@ impl SnapshotExport {
         let state = state.to_reader();
         let subtrees = state.list_subtrees(PART_BYTES)?;
         let manifest = Manifest {
-            version: Version,
             chain_id,
             block,
             subtrees,
             history: None,
+            signed_lineage: None,
         };
         Ok(Self {
             manifest,
@@ -70,9 +69,10 @@ impl SnapshotExport {
         )
     }
 
-    /// Adds the recent history, unless the block has no certificate or `history` lacks a block of
+    /// Adds the lineage, and the recent history unless the block has no certificate or `history` lacks a block of
     /// the preceding transaction lifetime.
     pub fn add_history(mut self, history: &HistoryStore) -> Result<Self, LocalFault> {
+        self.manifest.signed_lineage = history.get_signed_lineage().as_deref().cloned();
         if self.manifest.block.certificate.is_some()
             && let Some((manifest, parts)) = read_history(history, self.manifest.header())?
         {

@@ -1,23 +1,24 @@
 //! The table of contents of a snapshot.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use meterchain_state::{Subtree, Summary, combine_subtrees};
 use meterchain_types::{
-    BlockHeader, Certificate, Commitment, FinalBlock, Hash, MAX_LIFETIME_SLOTS, Rules,
-    SignedHeader, Version,
+    BlockHeader, Certificate, Commitment, FinalBlock, Hash, Lineage, MAX_LIFETIME_SLOTS, Rules,
+    SignedHeader, read_extended, write_extended,
 };
 
 use super::InvalidSnapshot;
+use crate::SignedLineage;
 
 /// Bounds the memory that an untrusted part can claim. It is far above the largest value.
 const MAX_PART_BYTES: usize = 64 << 20;
 
 /// Describes the parts of a snapshot: one for each of `subtrees`, followed by those of `history`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Manifest {
-    /// The format version.
-    pub version: Version<1>,
     /// The chain that `block` belongs to.
     pub chain_id: Hash,
     /// The block after which the snapshot was taken.
@@ -27,6 +28,29 @@ pub struct Manifest {
     /// `None` if the source cannot prove its recent history. Such a snapshot can be inspected,
     /// but not installed.
     pub history: Option<HistoryManifest>,
+    /// The recoveries on the source's branch, if there are any. They need format 2.
+    pub signed_lineage: Option<SignedLineage>,
+}
+
+impl BorshSerialize for Manifest {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let fields = (&self.chain_id, &self.block, &self.subtrees, &self.history);
+        write_extended(&fields, &self.signed_lineage, writer)
+    }
+}
+
+impl BorshDeserialize for Manifest {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let ((chain_id, block, subtrees, history), signed_lineage) =
+            read_extended(u8::deserialize_reader(reader)?, reader)?;
+        Ok(Self {
+            chain_id,
+            block,
+            subtrees,
+            history,
+            signed_lineage,
+        })
+    }
 }
 
 /// Describes one part with the seeds, followed by the parts with transaction ids.
@@ -45,6 +69,30 @@ impl Manifest {
     /// Returns the header of the snapshot's block.
     pub fn header(&self) -> &SignedHeader {
         &self.block.block.header
+    }
+
+    /// Returns the recoveries on the source's branch.
+    pub fn get_lineage(&self) -> Lineage {
+        (self.signed_lineage.as_ref())
+            .map_or_else(Lineage::default, |signed| signed.lineage().clone())
+    }
+
+    /// Checks that the snapshot's block is on the branch of `lineage`.
+    pub fn check_branch(&self, lineage: &Lineage) -> Result<(), InvalidSnapshot> {
+        let (header, height) = (self.header(), self.header().height);
+        let expected = lineage.get_incarnation_at(height);
+        let actual = match header.get_rules().is_ok_and(|rules| rules.has_incarnations) {
+            true => header.incarnation,
+            false => self.get_lineage().get_incarnation_at(height),
+        };
+        if actual != expected {
+            return Err(InvalidSnapshot::OtherBranch {
+                height,
+                actual,
+                expected,
+            });
+        }
+        Ok(())
     }
 
     /// Returns the number of parts.

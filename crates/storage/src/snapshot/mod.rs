@@ -8,7 +8,7 @@ mod verifier;
 
 use meterchain_crypto::HeaderError;
 use meterchain_state::InvalidSubtree;
-use meterchain_types::{DecodeError, Hash, LocalFault};
+use meterchain_types::{DecodeError, Hash, Incarnation, LocalFault};
 
 pub use self::{
     export::SnapshotExport,
@@ -16,6 +16,7 @@ pub use self::{
     manifest::{HistoryManifest, Manifest},
     verifier::SnapshotVerifier,
 };
+use crate::InvalidLineage;
 pub use crate::TrustAnchor;
 
 /// Why the bytes of a snapshot are refused.
@@ -34,6 +35,14 @@ pub enum InvalidSnapshot {
     StateOnly(u64),
     #[error(transparent)]
     NotFinal(#[from] HeaderError),
+    #[error("its lineage is invalid: {0}")]
+    WrongLineage(#[from] InvalidLineage),
+    #[error("its block {height} is of incarnation {actual}, expected {expected}")]
+    OtherBranch {
+        height: u64,
+        actual: Incarnation,
+        expected: Incarnation,
+    },
     #[error("the transactions of block {0} do not match its header")]
     WrongTransactions(u64),
     #[error("the headers are not the ancestors of block {0} over one transaction lifetime")]

@@ -36,6 +36,10 @@ impl SnapshotVerifier {
             return Err(InvalidSnapshot::StateOnly(height));
         };
         anchor.verify_finality(&history.boundaries, manifest.header(), certificate)?;
+        if let Some(signed) = &manifest.signed_lineage {
+            signed.verify(anchor)?;
+        }
+        manifest.check_branch(&manifest.get_lineage())?;
         if !manifest.block.block.has_matching_body() {
             return Err(InvalidSnapshot::WrongTransactions(height));
         }

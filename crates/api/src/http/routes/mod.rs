@@ -60,6 +60,7 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(blocks::list_headers))
         .routes(routes!(blocks::get_block))
         .routes(routes!(blocks::get_raw_block))
+        .routes(routes!(snapshots::get_lineage))
         .routes(routes!(snapshots::get_manifest))
         .routes(routes!(snapshots::get_part))
         .routes(routes!(snapshots::get_archived_manifest))

@@ -3,6 +3,7 @@
 use axum::response::Response;
 use meterchain_archive::Archive;
 use meterchain_storage::HistoryStore;
+use meterchain_types::encode;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -110,6 +111,19 @@ pub async fn get_archived_part(
         Ok(archive.read_snapshot_object(height, Some(index))?)
     })
     .await
+}
+
+/// The signed recoveries on the node's branch, for a block file. A chain that was never resumed has none
+#[utoipa::path(
+    get,
+    path = "/v1/lineage",
+    operation_id = "getLineage",
+    responses((status = OK, body = inline(Binary), content_type = OCTET_STREAM))
+)]
+pub async fn get_lineage(scope: RequestScope) -> ApiResult<Response> {
+    let signed = (scope.context.services.history.get_signed_lineage())
+        .ok_or_else(|| ApiError::not_found("the chain has not been resumed"))?;
+    Ok(Payload::new(OCTET_STREAM, encode(&signed).into()).into_response(&scope.connection))
 }
 
 async fn read_archive(

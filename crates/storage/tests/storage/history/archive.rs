@@ -245,7 +245,7 @@ fn blocks_of_another_branch_are_neither_replaced_nor_accepted() {
     let store = create_node(&objects, &branch);
     let error = archive_history(&store).unwrap_err().to_string();
     assert!(
-        error.contains("block 6 in blocks/000000000004.pack differs"),
+        error.contains("blocks/000000000004.pack has other blocks"),
         "{error}"
     );
     assert_eq!(store.get_first_height(), Ok(Some(4)));

@@ -3,8 +3,12 @@
 use std::sync::Arc;
 
 use meterchain_archive::Archive;
-use meterchain_storage::{HistoryStore, MemoryFileSystem};
-use meterchain_types::{Block, BlockHeader, FinalBlock, Hash, LocalFault, Signature, SignedHeader};
+use meterchain_storage::{HistoryStore, MemoryFileSystem, SignedLineage};
+use meterchain_testkit::TestChain;
+use meterchain_types::{
+    Block, BlockHeader, FinalBlock, Hash, Incarnation, Lineage, LocalFault, Recovery, Signature,
+    SignedHeader,
+};
 
 use super::archive::*;
 use super::fixture::*;
@@ -40,10 +44,22 @@ pub fn create_reader(
     chain: &[FinalBlock],
     height: usize,
 ) -> HistoryStore {
+    create_resumed_reader(objects, chain, height, None)
+}
+
+fn create_resumed_reader(
+    objects: &Arc<MemoryStore>,
+    chain: &[FinalBlock],
+    height: usize,
+    signed: Option<&SignedLineage>,
+) -> HistoryStore {
     let archive = Archive::new(objects.clone(), Hash::ZERO, false);
     let file_system = Arc::new(MemoryFileSystem::default());
     let store = HistoryStore::open_with_archive(file_system, create_config(), Some(archive));
     let store = store.unwrap();
+    if let Some(signed) = signed {
+        store.record_lineage(signed.clone()).unwrap();
+    }
     install_snapshot(&store, &chain[..=height]).unwrap();
     extend_history(&store, chain).unwrap();
     store.refresh_archive_start().unwrap();
@@ -59,6 +75,42 @@ fn create_late_writer(
     install_snapshot(&store, &chain[..=height]).unwrap();
     extend_history(&store, chain).unwrap();
     store
+}
+
+/// Returns the lineage after a recovery from `block`. A history stores it without verifying it.
+fn state_recovery(lineage: &Lineage, number: u32, block: &FinalBlock) -> SignedLineage {
+    let recovery = Recovery::new(Incarnation { number, salt: 0 }, &block.block.header);
+    let (lineage, state) = (
+        lineage.append_recovery(recovery),
+        TestChain::default().head.state,
+    );
+    SignedLineage::new(Hash::ZERO, lineage.unwrap(), Vec::new(), block, &state).unwrap()
+}
+
+fn create_resumed_writer(
+    objects: &Arc<MemoryStore>,
+    chain: &[FinalBlock],
+    signed: &SignedLineage,
+) -> HistoryStore {
+    let store = open_node(&MemoryFileSystem::default(), objects, 10_000).unwrap();
+    store.record_lineage(signed.clone()).unwrap();
+    extend_history(&store, chain).unwrap();
+    store
+}
+
+/// Marks the packs of `chain` from `first_height` on as abandoned, as release 0.4.0 did.
+fn mark_packs(objects: &MemoryStore, chain: &[FinalBlock], first_height: u64, suffix: &str) {
+    for blocks in chain.chunks_exact(PACK_BLOCK_COUNT as usize) {
+        let (start, last) = (blocks[0].block.header.height, &blocks[3].block.header);
+        if last.height >= first_height {
+            let name = format!(
+                "abandoned/{:012}-{}.{suffix}",
+                start.max(first_height),
+                last.id()
+            );
+            objects.objects.lock().insert(get_key(&name), Vec::new());
+        }
+    }
 }
 
 fn get_key(name: &str) -> String {
@@ -114,7 +166,9 @@ fn no_block_or_absence_comes_from_a_pack_that_does_not_link() {
             .follow_archived_branch(0, chain[0].block.id())
             .unwrap_err();
 
-        // A writer that still has those blocks repairs the archive.
+        // A writer that still has those blocks repairs the archive once the other pack is moved away.
+        archive_history(&create_node(&objects, &chain)).unwrap_err();
+        objects.objects.lock().remove(&get_key(&name));
         archive_history(&create_node(&objects, &chain)).unwrap();
         compare_with_chain(&reader, &chain).unwrap();
     }
@@ -123,36 +177,24 @@ fn no_block_or_absence_comes_from_a_pack_that_does_not_link() {
 #[test]
 fn a_recovery_hides_the_abandoned_blocks_from_imports_and_keeps_them() {
     let abandoned = create_chain(24);
-    // The recovered node has all blocks or starts from a snapshot, and is or is not told of the recovery.
-    for (kept_count, first_height, is_told) in [
-        (7, 0, true),
-        (7, 5, true),
-        (8, 0, true),
-        (7, 0, false),
-        (8, 0, false),
-    ] {
+    // The recovered node has all blocks or starts from a snapshot.
+    for (kept_count, first_height) in [(7, 0), (7, 5), (7, 6), (8, 0)] {
         let objects = Arc::<MemoryStore>::default();
         archive_history(&create_node(&objects, &abandoned)).unwrap();
         let old_objects = objects.objects.lock().clone();
         let chain = resume_chain(&abandoned, kept_count, 40);
         let writer = create_late_writer(&objects, &chain[..kept_count], first_height);
-        if is_told {
-            let reader = create_reader(&objects, &chain[..kept_count], 3);
-            reader.abandon_archived_blocks().unwrap_err();
-            for store in [&writer, &writer, &reader] {
-                assert_eq!(store.abandon_archived_blocks(), Ok(24 - kept_count as u64));
-            }
-        } else {
-            writer.check_archive_branch().unwrap();
-            assert_eq!(follow_from_genesis(&writer, &chain), 23);
-            writer
-                .append_final(&chain[kept_count..=kept_count])
-                .unwrap();
-            let reader = create_reader(&objects, &chain[..=kept_count], 3);
-            reader.check_archive_branch().unwrap_err();
-            writer.check_archive_branch().unwrap();
-        }
+        let signed = state_recovery(&Lineage::default(), 1, &chain[kept_count - 1]);
+        writer.record_lineage(signed.clone()).unwrap();
+        assert_eq!(
+            writer.count_later_archived_blocks(None),
+            Ok(24 - kept_count as u64)
+        );
         assert_eq!(follow_from_genesis(&writer, &chain), kept_count as u64 - 1);
+        assert_eq!(
+            writer.find_last_archived_height(),
+            Ok(Some(kept_count as u64 - 1))
+        );
         assert_eq!(writer.find_archived_id(6), Ok(Some(chain[6].block.id())));
         assert_eq!(writer.find_archived_id(kept_count as u64), Ok(None));
         assert_eq!(writer.find_archived_id(20), Ok(None));
@@ -160,21 +202,78 @@ fn a_recovery_hides_the_abandoned_blocks_from_imports_and_keeps_them() {
         extend_history(&writer, &chain).unwrap();
         archive_history(&writer).unwrap();
         assert_eq!(follow_from_genesis(&writer, &chain), 39);
-        expect_whole_chain(&create_reader(&objects, &chain, 34), &chain);
+        expect_whole_chain(
+            &create_resumed_reader(&objects, &chain, 34, Some(&signed)),
+            &chain,
+        );
         let objects = objects.objects.lock();
-        assert!((old_objects.values()).all(|old| objects.values().any(|bytes| bytes == old)));
+        assert!((old_objects.iter()).all(|(key, bytes)| objects[key] == *bytes));
     }
 }
 
 #[test]
-fn a_writer_on_an_abandoned_branch_changes_nothing() {
-    let (objects, abandoned) = (Arc::<MemoryStore>::default(), create_chain(24));
-    archive_history(&create_node(&objects, &resume_chain(&abandoned, 6, 40))).unwrap();
+fn a_writer_that_missed_a_recovery_changes_no_object_of_the_resumed_chain() {
+    // Its branch has the later slots, as after a step of the clocks.
+    let (objects, chain) = (Arc::<MemoryStore>::default(), create_chain(24));
+    let signed = state_recovery(&Lineage::default(), 1, &chain[5]);
+    let writer = create_resumed_writer(&objects, &chain, &signed);
+    archive_history(&writer).unwrap();
     let expected = objects.objects.lock().clone();
-    let writer = create_node(&objects, &abandoned);
-    archive_history(&writer).unwrap_err();
-    writer.check_archive_branch().unwrap_err();
-    assert_eq!(*objects.objects.lock(), expected);
+    let excluded_writer = create_node(&objects, &resume_chain(&chain, 6, 40));
+    archive_history(&excluded_writer).unwrap();
+    let archive = excluded_writer.get_archive().unwrap();
+    for height in [5, 6] {
+        (archive.write_snapshot_object(height, None, vec![1].into())).unwrap();
+    }
+    assert!((expected.iter()).all(|(key, bytes)| objects.objects.lock()[key] == *bytes));
+    assert_eq!(
+        writer.get_archive().unwrap().list_snapshots(40),
+        Ok(vec![5])
+    );
+    assert_eq!(writer.find_last_archived_height(), Ok(Some(23)));
+    assert_eq!(follow_from_genesis(&writer, &chain), 23);
+    expect_whole_chain(
+        &create_resumed_reader(&objects, &chain, 22, Some(&signed)),
+        &chain,
+    );
+}
+
+#[test]
+fn a_writer_replaces_no_unmarked_pack_of_another_branch_in_its_incarnation() {
+    let (earlier, later) = (create_chain(24), resume_chain(&create_chain(24), 6, 24));
+    for (archived, own) in [(&earlier, &later), (&later, &earlier)] {
+        let objects = Arc::<MemoryStore>::default();
+        archive_history(&create_node(&objects, archived)).unwrap();
+        let expected = objects.objects.lock().clone();
+        archive_history(&create_node(&objects, own)).unwrap_err();
+        assert_eq!(*objects.objects.lock(), expected);
+    }
+}
+
+#[test]
+fn the_marks_of_release_0_4_0_still_hide_packs_until_a_writer_replaces_them() {
+    let abandoned = create_chain(24);
+    for (kept_count, first_height) in [(7, 0), (7, 5), (8, 0)] {
+        let objects = Arc::<MemoryStore>::default();
+        archive_history(&create_node(&objects, &abandoned)).unwrap();
+        let chain = resume_chain(&abandoned, kept_count, 40);
+        let writer = create_late_writer(&objects, &chain[..kept_count], first_height);
+        let first_abandoned = kept_count as u64;
+        // The second object revokes the mark, and the third renews it.
+        for (suffix, last_height) in [
+            ("pack", first_abandoned - 1),
+            ("1", 23),
+            ("2", first_abandoned - 1),
+        ] {
+            mark_packs(&objects, &abandoned, first_abandoned, suffix);
+            assert_eq!(follow_from_genesis(&writer, &chain), last_height);
+            assert_eq!(writer.find_last_archived_height(), Ok(Some(last_height)));
+        }
+        extend_history(&writer, &chain).unwrap();
+        archive_history(&writer).unwrap();
+        assert_eq!(follow_from_genesis(&writer, &chain), 39);
+        expect_whole_chain(&create_reader(&objects, &chain, 34), &chain);
+    }
 }
 
 #[test]
@@ -243,18 +342,19 @@ fn a_recovery_can_return_to_an_abandoned_branch() {
     let (objects, first) = (Arc::<MemoryStore>::default(), create_chain(24));
     archive_history(&create_node(&objects, &first)).unwrap();
     let second = resume_chain(&first, 6, 14);
-    let stale_writer = create_node(&objects, &second);
+    let original = Lineage::default();
+    let resumed = state_recovery(&original, 1, &second[5]);
+    let returned = state_recovery(&original, 2, &first[23]);
+    let returned_again = state_recovery(resumed.lineage(), 3, &second[11]);
     // The second recovery returns to the first branch, and the third to the second.
-    for (chain, last_height) in [(&second, 11), (&first, 23), (&second, 11)] {
-        let writer = create_node(&objects, chain);
-        writer.abandon_archived_blocks().unwrap();
-        assert_eq!(follow_from_genesis(&writer, chain), 5);
+    for (chain, signed, archived_height, last_height) in [
+        (&second, &resumed, 5, 11),
+        (&first, &returned, 23, 23),
+        (&second, &returned_again, 11, 11),
+    ] {
+        let writer = create_resumed_writer(&objects, chain, signed);
+        assert_eq!(follow_from_genesis(&writer, chain), archived_height);
         archive_history(&writer).unwrap();
-        writer.check_archive_branch().unwrap();
-        if *chain == first {
-            stale_writer.check_archive_branch().unwrap_err();
-            archive_history(&stale_writer).unwrap_err();
-        }
         assert_eq!(follow_from_genesis(&writer, chain), last_height);
         assert_eq!(writer.find_last_archived_height(), Ok(Some(last_height)));
         assert_eq!(writer.find_archived_id(11), Ok(Some(chain[11].block.id())));
@@ -262,24 +362,25 @@ fn a_recovery_can_return_to_an_abandoned_branch() {
 }
 
 #[test]
-fn a_live_writer_undoes_a_late_recovery() {
-    let chain = create_chain(40);
-    // The late node has a prefix of the chain, or another branch that replaces a pruned pack.
-    for late_chain in [&chain[..7], &resume_chain(&chain, 6, 8)] {
-        let objects = Arc::<MemoryStore>::default();
-        let writer = create_node(&objects, &chain);
-        archive_history(&writer).unwrap();
-        let late_writer = create_node(&objects, late_chain);
-        late_writer.abandon_archived_blocks().unwrap();
-        archive_history(&late_writer).unwrap();
-        writer.check_archive_branch().unwrap();
-        assert!(follow_from_genesis(&writer, &chain) < 8);
-
-        writer.set_branch_live(true);
-        writer.check_archive_branch().unwrap();
-        assert_eq!(follow_from_genesis(&writer, &chain), 39);
-        expect_whole_chain(&create_reader(&objects, &chain, 34), &chain);
-    }
+fn two_recoveries_within_one_pack_leave_one_history() {
+    let (objects, first) = (Arc::<MemoryStore>::default(), create_chain(24));
+    archive_history(&create_node(&objects, &first)).unwrap();
+    let second = resume_chain(&first, 9, 28);
+    let resumed = state_recovery(&Lineage::default(), 1, &first[8]);
+    archive_history(&create_resumed_writer(&objects, &second, &resumed)).unwrap();
+    let chain = resume_chain(&second, 11, 40);
+    let signed = state_recovery(resumed.lineage(), 2, &second[10]);
+    let writer = open_node(&MemoryFileSystem::default(), &objects, 10_000).unwrap();
+    writer.record_lineage(signed.clone()).unwrap();
+    install_snapshot(&writer, &chain[..=10]).unwrap();
+    assert_eq!(follow_from_genesis(&writer, &chain), 10);
+    assert_eq!(writer.count_later_archived_blocks(Some(&resumed)), Ok(17));
+    extend_history(&writer, &chain).unwrap();
+    archive_history(&writer).unwrap();
+    expect_whole_chain(
+        &create_resumed_reader(&objects, &chain, 34, Some(&signed)),
+        &chain,
+    );
 }
 
 #[test]
@@ -289,7 +390,8 @@ fn a_damaged_abandoned_pack_stops_neither_a_recovery_nor_archiving() {
     objects.objects.lock().get_mut(&get_pack_key(8)).unwrap()[500] ^= 1;
     let chain = resume_chain(&abandoned, 6, 40);
     let writer = create_node(&objects, &chain[..6]);
-    assert_eq!(writer.abandon_archived_blocks(), Ok(6));
+    (writer.record_lineage(state_recovery(&Lineage::default(), 1, &chain[5]))).unwrap();
+    assert_eq!(writer.count_later_archived_blocks(None), Ok(6));
     extend_history(&writer, &chain).unwrap();
     archive_history(&writer).unwrap();
     expect_whole_chain(&writer, &chain);
@@ -320,19 +422,22 @@ fn an_import_uses_partial_packs() {
 }
 
 #[test]
-fn a_recovery_marks_partial_packs() {
+fn a_recovery_abandons_partial_packs() {
     let chain = create_chain(24);
-    for (kept_count, expected_count, expected_height) in [(7, 15, None), (10, 14, Some(9))] {
+    for (kept_count, expected_height) in [(7, None), (10, Some(9))] {
         let objects = create_partial_archive(&chain);
-        let writer = create_node(&objects, &chain[..kept_count]);
-        assert_eq!(writer.abandon_archived_blocks(), Ok(expected_count));
+        let signed = state_recovery(&Lineage::default(), 1, &chain[kept_count - 1]);
+        let writer = create_resumed_writer(&objects, &chain[..kept_count], &signed);
         assert_eq!(writer.find_last_archived_height(), Ok(expected_height));
         assert_eq!(writer.find_archived_id(10), Ok(None));
-        // Release 0.3.0 marks only the pack at the key.
-        let mark = format!("abandoned/{:012}", kept_count.max(9));
-        objects.objects.lock().retain(|key, _| !key.contains(&mark));
-        assert_eq!(writer.find_archived_id(10), Ok(None));
     }
+    // Release 0.3.0 marked only the pack at the key.
+    let objects = create_partial_archive(&chain);
+    mark_packs(&objects, &chain, 11, "pack");
+    assert_eq!(
+        create_node(&objects, &chain[..7]).find_archived_id(10),
+        Ok(None)
+    );
 }
 
 fn link_packs(reader: &HistoryStore, is_final: bool) -> Result<(), LocalFault> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meterchain_archive::Archive;
 use meterchain_storage::snapshot::Manifest;
 use meterchain_storage::{FileSystem, HistoryConfig, HistoryStore, MemoryFileSystem};
-use meterchain_types::{FinalBlock, Hash, LocalFault, Version, encode};
+use meterchain_types::{FinalBlock, Hash, LocalFault, encode};
 
 use super::archive::*;
 use super::branches::{create_reader, get_pack_key, resume_chain};
@@ -216,7 +216,7 @@ fn an_archived_snapshot_links_a_gap_that_is_older_than_the_local_seeds() {
     (reader.install_snapshot(&chain[39], anchor, vec![seeds[39]], Vec::new(), Vec::new())).unwrap();
     reader.refresh_archive_start().unwrap();
     let manifest = Manifest {
-        version: Version,
+        signed_lineage: None,
         chain_id: Hash::ZERO,
         block: chain[20].clone(),
         subtrees: Vec::new(),

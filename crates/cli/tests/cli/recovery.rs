@@ -1,0 +1,132 @@
+//! `chain resume` states an incarnation, which no node or backup of an abandoned branch replaces.
+
+use crate::archive_restore::start_node;
+use crate::lost_disks::{get_block_id, wait_for_log, wait_until_blocks_are_withheld};
+use crate::support::{TestDevnet, wait_until};
+
+const PRODUCER: &str = "--config net/nodes/p0/config.toml";
+
+/// Exports `file_name` up to `height` or the next certificate, and returns the last height.
+fn export_blocks(devnet: &TestDevnet, file_name: &str, height: u64) -> u64 {
+    devnet.wait_for_height("p0", height);
+    let url = devnet.get_url("p0");
+    let command = format!("blocks export --url {url} --to-height {height} --output {file_name}");
+    devnet.run_json(&command)["to_height"].as_u64().unwrap()
+}
+
+fn restore_producer(devnet: &TestDevnet, file_names: &str) -> u64 {
+    devnet.wipe_node("p0");
+    let result = devnet.run_json(&format!("blocks import {PRODUCER} {file_names}"));
+    result["final_height"].as_u64().unwrap()
+}
+
+#[test]
+fn forgotten_followers_replace_no_block_after_a_clock_step_under_version_4() {
+    resume_twice_after_a_clock_step(4);
+}
+
+#[test]
+fn forgotten_followers_replace_no_block_after_a_clock_step_under_version_5() {
+    resume_twice_after_a_clock_step(5);
+}
+
+/// `f0` misses the first recovery and `f1` the second, which starts from the same backup.
+fn resume_twice_after_a_clock_step(protocol_version: u32) {
+    let devnet = TestDevnet::start(&format!(
+        "--producers 1 --followers 2 --accounts 10 --protocol-version {protocol_version}"
+    ));
+    let height = export_blocks(&devnet, "backup.blocks", 2);
+    devnet.run_verb("kill f1");
+    devnet.run_verb("skew --offset-ms=3600000 p0 f0");
+    let read_slot = || devnet.get_json("p0", "/v1/status")["final_slot"].as_u64();
+    let skewed_slot = read_slot().map(|slot| slot + 7_000);
+    wait_until("block time is ahead", || read_slot() >= skewed_slot);
+    let abandoned_height = export_blocks(&devnet, "abandoned.blocks", devnet.get_height("p0") + 2);
+    devnet.run_json("snapshot export --devnet net --output abandoned.snapshot");
+    devnet.wipe_node("f0");
+    devnet.run_json("snapshot import --config net/nodes/f0/config.toml abandoned.snapshot");
+    let read_seed = || devnet.get_json("p0", &format!("/v1/blocks/{}", height + 1))["seed"].take();
+    let mut seeds = vec![read_seed()];
+    devnet.wipe_node("f1");
+
+    for (number, follower_name) in [(1, "f0"), (2, "f1")] {
+        assert_eq!(restore_producer(&devnet, "backup.blocks"), height);
+        devnet.run_verb("skew --offset-ms=0 p0 f0");
+        let result = devnet.run_json(&format!("chain resume {PRODUCER} --height {height}"));
+        assert_eq!(result["incarnation"], number);
+        devnet.run_verb("start p0");
+        devnet.wait_for_height("p0", height + 1);
+        let block_id = get_block_id(&devnet, "p0", height + 1);
+        let seed = read_seed();
+        assert!(seed.is_string() && !seeds.contains(&seed), "{seed}");
+        seeds.push(seed);
+
+        devnet.run_verb(&format!("start {follower_name}"));
+        wait_for_log(&devnet, follower_name, "a recovery has abandoned");
+        wait_until_blocks_are_withheld(&devnet, follower_name);
+        devnet.run_verb("kill p0");
+        let restart_height = start_node(&devnet, "p0");
+        devnet.wait_for_height("p0", restart_height + 2);
+        assert_eq!(get_block_id(&devnet, "p0", height + 1), block_id);
+        if number == 1 {
+            devnet.run_verb("start f1");
+            devnet.wait_for_height("f1", height + 1);
+            assert_eq!(get_block_id(&devnet, "f1", height + 1), block_id);
+            devnet.run_verb("kill f1");
+        }
+    }
+
+    // A backup of the resumed chain overrules older ones, whatever their heights and slots.
+    let resumed_height = export_blocks(&devnet, "resumed.blocks", height + 1);
+    assert!(resumed_height < abandoned_height);
+    devnet.wipe_node("f1");
+    let config = "--config net/nodes/f1/config.toml";
+    let result = devnet.run_json(&format!(
+        "blocks import {config} abandoned.blocks resumed.blocks"
+    ));
+    assert_eq!(result["final_height"], resumed_height);
+    devnet.wipe_node("f1");
+    devnet.run_json(&format!("blocks import {config} abandoned.blocks"));
+    (devnet.run_command(&format!("blocks import {config} resumed.blocks")))
+        .expect_failure("which has abandoned blocks");
+}
+
+#[test]
+fn a_recovery_needs_the_operator_keys_of_its_block_and_runs_once() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 10");
+    let [a, b, c, d] = ["a", "b", "c", "d"].map(|name| {
+        let key = devnet.run_json(&format!("key generate {name}.key"))["public_key"].take();
+        key.as_str().unwrap().to_owned()
+    });
+    let set_keys = "account rotate-keys operator --devnet net";
+    devnet.run_json(&format!(
+        "{set_keys} --public-key {a} --public-key {b} --public-key {c} --threshold 2"
+    ));
+    let height = export_blocks(&devnet, "backup.blocks", devnet.get_height("p0"));
+    devnet.run_json(&format!(
+        "{set_keys} --public-key {d} --threshold 1 --key-file a.key --key-file b.key"
+    ));
+    restore_producer(&devnet, "backup.blocks");
+
+    let resume = format!("chain resume {PRODUCER} --height {height} --recovery first.recovery");
+    (devnet.run_command(&format!("{resume} --key-file d.key"))).expect_failure("is not a full key");
+    (devnet.run_command(&format!("{resume} --key-file a.key")))
+        .expect_failure("1 of the operator's keys have signed it, expected 2");
+    for (name, is_complete) in [("a", false), ("c", true)] {
+        let result = devnet.run_json(&format!("chain sign first.recovery --key-file {name}.key"));
+        assert_eq!(result["is_complete"], is_complete);
+    }
+    // The command can be repeated until the producer has started.
+    for _ in 0..2 {
+        assert_eq!(devnet.run_json(&resume)["incarnation"], 1);
+    }
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", height + 1);
+
+    restore_producer(&devnet, "backup.blocks");
+    (devnet.run_command(&resume)).expect_failure("has already run in incarnation 1");
+    let resume = resume.replace("first", "second") + " --key-file b.key --key-file c.key";
+    (devnet.run_command(&format!("{resume} --incarnation 1")))
+        .expect_failure("expected more than 1");
+    assert_eq!(devnet.run_json(&resume)["incarnation"], 2);
+}
