@@ -1,9 +1,9 @@
 //! Key lists, and the checks of rule R2 that admission and blocks share.
 
 use meterchain_types::{
-    Account, AccountKey, KeyScope, MAX_AUTHORIZATIONS, MAX_LIFETIME_SLOTS, Name, Parameters,
-    PublicKey, Refusal, Rules, SignedTransaction, SystemAction, SystemRequest, Transaction,
-    TransactionOptions,
+    Account, AccountKey, Incarnation, KeyScope, MAX_AUTHORIZATIONS, MAX_LIFETIME_SLOTS, Name,
+    Parameters, PublicKey, Refusal, Rules, SignedTransaction, SystemAction, SystemRequest,
+    Transaction, TransactionOptions,
 };
 use meterchain_vm::validate_module;
 
@@ -76,17 +76,18 @@ pub fn validate_keys(keys: &[AccountKey], threshold: u8) -> Result<(), InvalidKe
     Ok(())
 }
 
-/// Checks `transaction` for a block at `slot`, and returns its `sender`.
+/// Checks `transaction` for a block at `slot` in `incarnation`, and returns its `sender`.
 ///
-/// R2: "Each transaction is well formed, authorized, within its lifetime and not a duplicate on
-/// this branch, and its `max_cpu_us` is within the chain's minimum and maximum." The callers check
-/// the signatures and the duplicates.
+/// R2: "Each transaction is well formed, authorized, within its lifetime and incarnation and not a
+/// duplicate on this branch, and its `max_cpu_us` is within the chain's minimum and maximum." The
+/// callers check the signatures and the duplicates.
 pub(crate) fn check_transaction(
     transaction: &SignedTransaction,
     sender: Option<Account>,
     rules: &'static Rules,
     parameters: &Parameters,
     slot: u64,
+    incarnation: Incarnation,
 ) -> Result<Account, Refusal> {
     transaction
         .check_limits()
@@ -98,6 +99,9 @@ pub(crate) fn check_transaction(
             final_slot: slot.saturating_sub(1),
         });
     }
+    check_options(transaction, rules)?;
+    // A lost transaction can have any expiry, and must not get the retryable `ExpiryTooFar`.
+    check_incarnation(transaction, incarnation)?;
     let max_expiry_slot = slot.saturating_add(MAX_LIFETIME_SLOTS);
     if expiry_slot > max_expiry_slot {
         return Err(Refusal::ExpiryTooFar {
@@ -105,7 +109,6 @@ pub(crate) fn check_transaction(
             max_expiry_slot,
         });
     }
-    check_options(transaction, rules)?;
     check_max_cpu(transaction, rules, parameters)?;
     let account = transaction.sender;
     let sender = sender.ok_or(Refusal::UnknownAccount { account })?;
@@ -119,6 +122,18 @@ pub(crate) fn check_transaction(
         });
     }
     Ok(sender)
+}
+
+/// A transaction of a lost block names an earlier incarnation, and so never runs again. Under rules
+/// without incarnations, neither a header nor a transaction has one.
+fn check_incarnation(transaction: &Transaction, expected: Incarnation) -> Result<(), Refusal> {
+    match transaction.options.incarnation.unwrap_or(0) {
+        incarnation if incarnation == expected.number => Ok(()),
+        incarnation => Err(Refusal::WrongIncarnation {
+            incarnation,
+            chain_incarnation: expected.number,
+        }),
+    }
 }
 
 pub(crate) fn check_options(transaction: &Transaction, rules: &Rules) -> Result<(), Refusal> {
@@ -239,7 +254,7 @@ impl ChainState {
     }
 
     /// Returns the last slot in which `sender` authorizes an admitted `transaction`, or `None` if
-    /// the account or the epoch has changed so that the next block cannot hold it.
+    /// the account, the epoch or the incarnation has changed so that the next block cannot hold it.
     pub fn find_last_valid_slot(
         &self,
         transaction: &SignedTransaction,
@@ -251,6 +266,7 @@ impl ChainState {
             &self.epoch.parameters,
         )
         .ok()?;
+        check_incarnation(transaction, self.header.incarnation).ok()?;
         find_last_authorized_slot(transaction, sender)
             .filter(|slot| !sender.is_banned && *slot > self.header.slot)
     }

@@ -85,7 +85,14 @@ impl ChainState {
         let (contract, next_slot) = (transaction.contract, self.header.slot.saturating_add(1));
         let sender = self.get_account(&transaction.sender)?;
         let parameters = &self.epoch.parameters;
-        let sender = match check_transaction(transaction, sender, rules, parameters, next_slot) {
+        let sender = match check_transaction(
+            transaction,
+            sender,
+            rules,
+            parameters,
+            next_slot,
+            self.header.incarnation,
+        ) {
             Ok(sender) => sender,
             Err(refusal) => return Ok(Err(refusal)),
         };

@@ -79,6 +79,7 @@ impl SharedBlock {
             self.rules,
             &self.parent.epoch.parameters,
             self.context.slot,
+            self.incarnation,
         )
         .map_err(|refusal| {
             InvalidBlock::InvalidTransaction {

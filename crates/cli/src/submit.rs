@@ -58,8 +58,13 @@ impl Call {
             .then(|| SystemAction::decode(&self.action, &self.args).ok())?
     }
 
-    /// Returns the transaction with a fresh salt.
-    pub fn to_transaction(&self, max_cpu_us: u64, expiry_slot: u64) -> Transaction {
+    /// Returns the transaction with a fresh salt, for the incarnation that `client` has last seen.
+    pub fn to_transaction(
+        &self,
+        client: &Client,
+        max_cpu_us: u64,
+        expiry_slot: u64,
+    ) -> Transaction {
         let Self {
             sender,
             contract,
@@ -74,7 +79,10 @@ impl Call {
             max_cpu_us,
             expiry_slot,
             salt: rand::random(),
-            options: self.options,
+            options: TransactionOptions {
+                incarnation: client.get_transaction_incarnation(),
+                ..self.options
+            },
         }
     }
 
@@ -85,7 +93,8 @@ impl Call {
             public_key: PublicKey::ZERO,
             signature: Signature::ZERO,
         };
-        let transaction = SignedTransaction::new(self.to_transaction(0, 0), vec![placeholder]);
+        let transaction =
+            SignedTransaction::new(self.to_transaction(client, 0, 0), vec![placeholder]);
         Ok(client
             .simulate_transaction(&json!({ "transaction": encode_transaction(&transaction) }))
             .await?)
@@ -159,7 +168,7 @@ impl SubmitOptions {
                 Some(state) => state,
                 None => read_replaced_state(network, &call).await?,
             };
-            let body = call.to_transaction(max_cpu_us, expiry_slot);
+            let body = call.to_transaction(client, max_cpu_us, expiry_slot);
             let prepared =
                 PreparedTransaction::new(chain_id, body, replaced_state, checks.overrides);
             prepared.create_file(path)?;
@@ -173,6 +182,7 @@ impl SubmitOptions {
         let transaction = keys.sign_transaction(
             &chain_id,
             call.to_transaction(
+                client,
                 max_cpu_us,
                 client.get_current_slot() + DEFAULT_LIFETIME_SLOTS,
             ),

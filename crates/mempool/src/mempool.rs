@@ -148,7 +148,9 @@ impl Mempool {
         let entries = block.entries.iter();
         let ids: Vec<_> = entries.map(|entry| entry.transaction.id()).collect();
         self.remove_entries(&ids, true);
-        let is_known_change = height_step == 1 && previous_state.epoch.epoch == state.epoch.epoch;
+        let is_known_change = height_step == 1
+            && previous_state.epoch.epoch == state.epoch.epoch
+            && previous_state.header.incarnation == state.header.incarnation;
         self.remove_invalid_entries(state, is_known_change.then_some(block));
         drop(finalization);
         self.update_lanes();

@@ -20,6 +20,13 @@ pub enum Refusal {
         expiry_slot: u64,
         max_expiry_slot: u64,
     },
+    #[error(
+        "the transaction is for incarnation {incarnation}, but the chain is in incarnation {chain_incarnation}; each recovery starts one, and a transaction that names none is for incarnation 0"
+    )]
+    WrongIncarnation {
+        incarnation: u32,
+        chain_incarnation: u32,
+    },
     #[error("max_cpu_us {max_cpu_us} is outside the range {minimum_us} to {maximum_us}")]
     InvalidMaxCpu {
         max_cpu_us: u64,
@@ -88,6 +95,13 @@ impl Refusal {
 
     /// Returns whether the same request can pass later without any other transaction.
     pub fn is_retryable(&self) -> bool {
+        if let Self::WrongIncarnation {
+            incarnation,
+            chain_incarnation,
+        } = self
+        {
+            return incarnation > chain_incarnation;
+        }
         matches!(
             self,
             Self::AllowanceExceeded {

@@ -18,6 +18,7 @@ mod genesis;
 mod history;
 mod honest_blocks;
 mod idempotency;
+mod incarnations;
 mod overflows;
 mod owed_calls;
 mod parallel;

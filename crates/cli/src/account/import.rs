@@ -281,7 +281,7 @@ impl BatchSender<'_> {
                     &self.chain_id,
                     account
                         .to_call()
-                        .to_transaction(self.max_cpu_us, expiry_slot),
+                        .to_transaction(self.client, self.max_cpu_us, expiry_slot),
                 )
             })
             .collect();

@@ -16,7 +16,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use meterchain_api::{TrustedProxy, find_client_address};
 use meterchain_client::{
-    AccountInfo, DEFAULT_LIFETIME_SLOTS, Simulation, TransactionResult, TransactionStatus,
+    AccountInfo, Client, DEFAULT_LIFETIME_SLOTS, Simulation, TransactionResult, TransactionStatus,
 };
 use meterchain_types::{AccountKey, Hash, Name, PublicKey, SystemAction};
 use serde::{Deserialize, Serialize};
@@ -94,7 +94,7 @@ impl SignUpOptions {
             network: Mutex::new(Arc::new(network)),
             network_options: self.network,
         };
-        service.check_keys(&sender)?;
+        service.check_keys(&service.network.lock().await.client, &sender)?;
         let listener = TcpListener::bind(self.listen)
             .await
             .with_context(|| format!("cannot listen on {}", self.listen))?;
@@ -326,8 +326,10 @@ impl Service {
     }
 
     /// Fails at the start, instead of at the first player, if the keys cannot sign for `sender`.
-    fn check_keys(&self, sender: &AccountInfo) -> Result<()> {
-        let body = self.create_call(self.sender, vec![]).to_transaction(0, 0);
+    fn check_keys(&self, client: &Client, sender: &AccountInfo) -> Result<()> {
+        let body = self
+            .create_call(self.sender, vec![])
+            .to_transaction(client, 0, 0);
         let transaction = self.keys.sign_transaction(&self.chain_id, body);
         let authorizations = transaction.authorizations();
         ensure!(
@@ -438,7 +440,7 @@ impl Service {
         }
         let max_cpu_us = Simulation::deserialize(&simulation)?.suggested_max_cpu_us;
         let slot = simulation["slot"].as_u64().context("expected a slot")?;
-        let body = call.to_transaction(max_cpu_us, slot + DEFAULT_LIFETIME_SLOTS);
+        let body = call.to_transaction(client, max_cpu_us, slot + DEFAULT_LIFETIME_SLOTS);
         let transaction = self.keys.sign_transaction(&self.chain_id, body);
         let result: TransactionResult = client.submit_until_final(&[transaction]).await?.remove(0);
         let outcome = match &result.receipt {

@@ -133,7 +133,10 @@ impl TableBuild<'_> {
             let max_cpu_us = cpu_limit_us.min(2 * suggested_us);
             let expiry_slot = network.client.get_current_slot() + DEFAULT_LIFETIME_SLOTS;
             let transactions = Vec::from_iter((0..batch_count).map(|_| {
-                keys.sign_transaction(&chain_id, call.to_transaction(max_cpu_us, expiry_slot))
+                keys.sign_transaction(
+                    &chain_id,
+                    call.to_transaction(&self.network.client, max_cpu_us, expiry_slot),
+                )
             }));
             let results: Vec<TransactionResult> =
                 network.client.submit_until_final(&transactions).await?;

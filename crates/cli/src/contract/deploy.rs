@@ -168,7 +168,11 @@ async fn run_operator_actions(network: &Network, actions: &[SystemAction]) -> Re
     let sign_action = |action| {
         sign_transaction(
             &chain_id,
-            Call::system(Name::OPERATOR, action).to_transaction(SETUP_MAX_CPU_US, expiry_slot),
+            Call::system(Name::OPERATOR, action).to_transaction(
+                &network.client,
+                SETUP_MAX_CPU_US,
+                expiry_slot,
+            ),
             &[&key],
         )
     };

@@ -24,8 +24,8 @@ use crate::preflight::{Overrides, check_call, check_new_points};
 use crate::submit::Call;
 
 const BATCH_LINE_COUNT: usize = 4_096;
-/// A pipe can stay open across an upgrade of the contract.
-const ABI_LIFETIME: Duration = Duration::from_secs(2);
+/// A pipe can stay open across an upgrade of the contract, and across a recovery.
+const CACHE_LIFETIME: Duration = Duration::from_secs(2);
 /// Reading the accounts of a batch must not use up the lifetime of the earlier batches in a file.
 const MAX_CONCURRENT_READS: usize = 64;
 const MIN_SIGNATURES_PER_TASK: usize = 64;
@@ -78,7 +78,12 @@ impl SignOptions {
             overrides: self.overrides,
         };
         let (mut reader, mut writer) = (LineReader::from_stdin(), LineWriter::new(output));
+        let mut selection_time = Instant::now();
         while let Some(lines) = reader.read_batch(BATCH_LINE_COUNT) {
+            if selection_time.elapsed() >= CACHE_LIFETIME {
+                encoder.network.select_node_if_reachable().await?;
+                selection_time = Instant::now();
+            }
             let (bodies, result) = encoder.create_bodies(lines).await;
             let signed = bodies
                 .into_par_iter()
@@ -161,7 +166,9 @@ impl RequestEncoder {
         let default_slot = network.client.get_current_slot() + DEFAULT_LIFETIME_SLOTS;
         let bodies = requests.into_iter().map(|request| {
             let expiry_slot = request.expiry_slot.unwrap_or(default_slot);
-            request.call.to_transaction(request.max_cpu_us, expiry_slot)
+            request
+                .call
+                .to_transaction(&network.client, request.max_cpu_us, expiry_slot)
         });
         (bodies.collect(), result)
     }
@@ -239,7 +246,7 @@ impl RequestEncoder {
             check_new_points(&request.action)?;
             return Ok((request.encode_args(), None));
         }
-        (self.abis).retain(|_, (_, loaded_at)| loaded_at.elapsed() < ABI_LIFETIME);
+        (self.abis).retain(|_, (_, loaded_at)| loaded_at.elapsed() < CACHE_LIFETIME);
         if !self.abis.contains_key(&contract) {
             self.update_fingerprint_support().await?;
         }

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::sync::Barrier;
 
 use meterchain_mempool::{Cursor, Mempool, MempoolConfig, MempoolStatus};
-use meterchain_types::{Outcome, PRECISION, WINDOW_SLOTS};
+use meterchain_types::{Incarnation, Lineage, Outcome, PRECISION, Recovery, WINDOW_SLOTS};
 
 use crate::fixture::*;
 
@@ -135,4 +135,20 @@ fn final_transaction_is_never_both_a_charge_and_a_pending_bill() {
         }
         assert_eq!(node.submit_batch(&calls[3..]), ["pending"]);
     });
+}
+
+/// The first block of protocol version 5 on a resumed chain is such a block.
+#[test]
+fn block_of_a_later_incarnation_removes_the_transactions_of_the_earlier_one() {
+    let mut node = TestNode::with_defaults();
+    submit_pending(&node, &[node.sign_call(0, "roll")]);
+    let recovery = Recovery::new(Incarnation { number: 1, salt: 0 }, &node.final_state.header);
+    let lineage = Lineage::default().append_recovery(recovery).unwrap();
+    node.chain = node.chain.clone().with_lineage(lineage);
+    assert!(node.produce_block().entries.is_empty());
+    assert_eq!(node.mempool.get_status().pending_count, 0);
+    assert_eq!(
+        node.submit_batch(&[node.sign_call(0, "roll")]),
+        ["wrong_incarnation"]
+    );
 }

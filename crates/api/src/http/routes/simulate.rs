@@ -305,6 +305,10 @@ fn resolve_signed_request(head: &ChainState, signed: &SignedTransaction) -> ApiR
     if transaction.expiry_slot == 0 {
         transaction.expiry_slot = head.header.slot + 1;
     }
+    // A draft is signed after the answer, which tells its client the incarnation.
+    if let Some(incarnation) = &mut transaction.options.incarnation {
+        *incarnation = head.header.incarnation.number;
+    }
     check_draft(head, &transaction, transaction.max_cpu_us != 0)?;
     Ok(transaction)
 }
