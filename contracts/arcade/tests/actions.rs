@@ -157,9 +157,12 @@ fn battle_is_even_and_updates_both_players() {
 }
 
 #[test]
-fn longest_battle_fits_the_cpu_limit() {
+fn longest_battle_fits_the_cpu_limit_and_needs_a_higher_draw_limit() {
     let mut chain = TestChain::new();
     chain.create_account(BOB.as_str());
+    let receipt = chain.send_call(SENDER, battle::call(BOB, MAX_ROUND_COUNT));
+    assert_eq!(receipt.error_code.as_deref(), Some("draw_limit_exceeded"));
+    chain.set_draw_limit(320_300_000);
     chain
         .script_times_us([100, 130])
         .script_cpu_readings_us([5, 25]);

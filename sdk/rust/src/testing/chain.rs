@@ -97,6 +97,16 @@ impl TestChain {
         self.send_request(RequestKind::CreateAccount, &Name::new(name))
     }
 
+    /// Lets the selected contract reserve up to `fuel` for a draw, as the operator's
+    /// `contract set-draw-limit` does. A new contract has a limit of 16 million.
+    pub fn set_draw_limit(&mut self, fuel: u64) {
+        let contract = self.contract;
+        self.send_request(
+            RequestKind::SetDrawLimit,
+            &protocol::DrawLimit { contract, fuel },
+        )
+    }
+
     /// Directs later transactions and row accesses to `contract`.
     pub fn select_contract(&mut self, contract: &str) -> &mut Self {
         self.contract = Name::new(contract);

@@ -16,7 +16,7 @@ use std::vec::Vec;
 use super::{EmittedEvent, FailedCall, Outcome};
 use crate::{Data, Name};
 
-/// Changes whenever a message does.
+/// Changes whenever an existing message does.
 pub const VERSION: u32 = 2;
 
 /// The environment variable with the path of the `meterchain` binary.
@@ -40,12 +40,20 @@ pub enum RequestKind {
     CreateAccount,
     /// `()`; the response is the [`Diagnostics`] of the latest transaction.
     GetDiagnostics,
+    /// [`DrawLimit`]; the response is `()`.
+    SetDrawLimit,
 }
 
 #[derive(Data)]
 pub struct Deployment {
     pub contract: Name,
     pub code: Vec<u8>,
+}
+
+#[derive(Data)]
+pub struct DrawLimit {
+    pub contract: Name,
+    pub fuel: u64,
 }
 
 #[derive(Data)]

@@ -27,6 +27,9 @@ pub fn serve_requests() -> anyhow::Result<()> {
             RequestKind::CreateAccount => {
                 write_frame(output, &sandbox.create_account(read_frame(input)?)?)
             }
+            RequestKind::SetDrawLimit => {
+                write_frame(output, &sandbox.set_draw_limit(read_frame(input)?)?)
+            }
             RequestKind::GetDiagnostics => {
                 read_frame::<()>(input)?;
                 write_frame(output, &sandbox.diagnostics)

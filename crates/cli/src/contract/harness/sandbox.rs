@@ -7,7 +7,7 @@ use bytes::Bytes;
 use meterchain_abi::{Abi, Index};
 use meterchain_chain::RecentHistory;
 use meterchain_chain::execution::{Environment, TransactionOutput, execute_transaction};
-use meterchain_chain::records::{ROW_OVERHEAD_BYTES, read_storage_usage};
+use meterchain_chain::records::{ROW_OVERHEAD_BYTES, read_draw_limit, read_storage_usage};
 use meterchain_crypto::{derive_devnet_key, sign_transaction};
 use meterchain_platform::WorkerPool;
 use meterchain_sdk::testing::{self, EmittedEvent, protocol};
@@ -71,6 +71,14 @@ impl Sandbox {
         let abi = Abi::from_wasm(&code)?;
         self.pending_builds.retain(|(other, _)| *other != contract);
         self.restart_builds(contract, abi.indexes())?;
+        if let Some(limits) = self.epoch.get_rules()?.engine.draw_limits
+            && read_draw_limit(&self.state, &contract)?.is_none()
+        {
+            self.write_values([(
+                state_key::draw_limit(&contract),
+                encode(&limits.default_fuel),
+            )])?;
+        }
         self.abis.insert(contract, abi);
         let record = ContractRecord {
             latest_deployment_slot: 0,
@@ -88,6 +96,11 @@ impl Sandbox {
             (state_key::contract(&contract), encode(&record)),
             (state_key::code(&code_hash), code),
         ])
+    }
+
+    pub fn set_draw_limit(&mut self, limit: protocol::DrawLimit) -> Result<()> {
+        let key = state_key::draw_limit(&limit.contract.as_str().parse()?);
+        self.write_values([(key, encode(&limit.fuel))])
     }
 
     pub fn create_account(&mut self, name: meterchain_sdk::Name) -> Result<()> {
