@@ -83,7 +83,11 @@ pub fn run_steps(steps: Vec<Step>) -> Vec<Option<Cell>> {
 
 /// Bypasses the indexes, as another version of the contract does.
 fn open_raw_table<K: Key, V: Data>(name: &'static str) -> Table<K, V> {
-    Table::declare(Table::new(name), TableAttribute::default())
+    let attribute = TableAttribute {
+        is_ordered: true,
+        ..TableAttribute::default()
+    };
+    Table::declare(Table::new(name), attribute)
 }
 
 /// Leaves `cells` without entries, entries of other types, and the progress of another identity.

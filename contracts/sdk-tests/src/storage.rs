@@ -85,3 +85,14 @@ pub fn attempt_effect(kind: u8, contract: Name) {
         _ => _ = echo_shape::call(Shape::Empty).invoke(&contract),
     }
 }
+
+#[table]
+pub const NICKNAMES: Table<(Name, String, [u8; 2], String), u8> = Table::new("nicknames");
+
+#[action]
+pub fn increment_count(key: (Name, String, [u8; 2], String)) -> u8 {
+    NICKNAMES.update(&key, |count| {
+        *count += 1;
+        *count
+    })
+}

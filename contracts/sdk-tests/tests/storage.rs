@@ -98,3 +98,15 @@ fn view_has_no_effects_and_no_sender() {
     }
     chain.call_view(attempt_effect::call(5, callee)).unwrap();
 }
+
+#[test]
+fn contract_and_abi_hash_a_key_alike() {
+    let mut chain = TestChain::new();
+    for (count, text) in (1..).zip(["", "a", "a\0\x01", "é"]) {
+        let key = (Name::new("ann"), text.into(), [0, 1], text.repeat(2));
+        chain.set_row(&NICKNAMES, &key, &count);
+        let receipt = chain.send_call("alice", increment_count::call(key.clone()));
+        assert_eq!(receipt.unwrap(), count + 1);
+        assert_eq!(chain.get_row(&NICKNAMES, &key), Some(count + 1));
+    }
+}

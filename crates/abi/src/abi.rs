@@ -83,7 +83,8 @@ impl Abi {
             documents.push(serde_json::from_value(object.into()).map_err(convert_error)?);
         }
         let mut abi = Self::merge_fragments(documents)?;
-        abi.table_details = TableDetails::apply_fragments(details, &mut abi.document.tables)?;
+        abi.table_details =
+            TableDetails::apply_fragments(details, &mut abi.document.tables, false)?;
         Ok(abi)
     }
 
@@ -109,9 +110,9 @@ impl Abi {
         }
         let mut abi = Self::merge_fragments(parse_fragments(&json)?)?;
         abi.topics = Topics::parse(&topics_json, abi.events());
-        match parse_fragments(&tables_json)
-            .and_then(|details| TableDetails::apply_fragments(details, &mut abi.document.tables))
-        {
+        match parse_fragments(&tables_json).and_then(|details| {
+            TableDetails::apply_fragments(details, &mut abi.document.tables, true)
+        }) {
             Ok(details) => abi.table_details = details,
             Err(error) => abi.table_details_error = Some(error),
         }

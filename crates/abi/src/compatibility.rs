@@ -108,10 +108,11 @@ impl Table {
                 }
             }
         }
-        if self.key != next.key {
+        if (&self.key, self.is_hashed) != (&next.key, next.is_hashed) {
             let [previous, next] = [self, next].map(|table| {
                 let parts: Vec<_> = table.key.iter().map(Type::to_string).collect();
-                format!("({})", parts.join(","))
+                let prefix = if table.is_hashed { "hashed" } else { "" };
+                format!("{prefix}({})", parts.join(","))
             });
             changes.extend(report_change(&format!("key of {path}"), previous, next));
         }

@@ -1,14 +1,17 @@
 //! The order-preserving encoding of row keys: the table name, a zero byte, then each part.
 //!
 //! Integers are big-endian with the sign bit inverted, and text ends with a zero byte. So byte
-//! order equals value order, and a prefix of the parts is a prefix of the bytes.
+//! order equals value order, and a prefix of the parts is a prefix of the bytes. In a hashed table,
+//! a digest precedes each string and replaces its order.
 
+use meterchain_types::Hash;
 use serde_json::Value;
 
 use crate::decode::{check_consumed, convert_error, decode_to_json, take_bytes};
 use crate::encode::encode_value;
 use crate::{AbiError, Table, Type};
 
+pub(crate) const DIGEST_BYTES: usize = 8;
 const SIGN_BIT: u8 = 0x80;
 /// In a string, the bytes 0 and 1 become this byte and their value plus 1.
 const ESCAPE: u8 = 1;
@@ -50,6 +53,10 @@ impl Table {
                     }
                 }
                 output.push(0);
+                if self.has_digest(part_type) {
+                    let digest = Hash::of_bytes(&output).0;
+                    output.splice(start..start, digest[..DIGEST_BYTES].iter().copied());
+                }
             }
         }
         Ok(output)
@@ -75,7 +82,32 @@ impl Table {
     }
 
     /// Decodes a whole key to an array of its parts, or to the part itself if there is only one.
-    pub fn decode_key(&self, mut key: &[u8]) -> Result<Value, AbiError> {
+    pub fn decode_key(&self, row_key: &[u8]) -> Result<Value, AbiError> {
+        let key = self.decode_parts(row_key, self.is_hashed)?;
+        if self.is_hashed && self.encode_key(&key)? != row_key {
+            return Err(convert_error("a string key has a wrong digest"));
+        }
+        Ok(key)
+    }
+
+    /// Returns the stored key of the row that has `ordered_key` in a table that is not hashed.
+    pub fn convert_ordered_key(&self, ordered_key: Vec<u8>) -> Result<Vec<u8>, AbiError> {
+        match self.is_hashed {
+            true => self.encode_key(&self.decode_parts(&ordered_key, false)?),
+            false => Ok(ordered_key),
+        }
+    }
+
+    /// Returns whether a digest precedes each string in a stored key.
+    pub fn is_hashed(&self) -> bool {
+        self.is_hashed
+    }
+
+    fn has_digest(&self, part_type: &Type) -> bool {
+        self.is_hashed && *part_type == Type::String
+    }
+
+    fn decode_parts(&self, mut key: &[u8], has_digests: bool) -> Result<Value, AbiError> {
         let table_name = take_terminated_text(&mut key)?;
         if table_name != self.name {
             return Err(AbiError::InvalidBytes(format!(
@@ -86,7 +118,12 @@ impl Table {
         let mut parts = self
             .key
             .iter()
-            .map(|part_type| decode_part(part_type, &mut key))
+            .map(|part_type| {
+                if has_digests && self.has_digest(part_type) {
+                    take_bytes(&mut key, DIGEST_BYTES)?;
+                }
+                decode_part(part_type, &mut key)
+            })
             .collect::<Result<Vec<_>, _>>()?;
         check_consumed(key)?;
         Ok(if parts.len() == 1 {

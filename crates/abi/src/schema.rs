@@ -213,6 +213,9 @@ pub struct Table {
     /// The encoded defaults of the last fields of `value`, for the rows that end before them.
     #[serde(skip)]
     pub(crate) defaults: Vec<Vec<u8>>,
+    /// Whether a digest, which is not among the parts in `key`, precedes each string.
+    #[serde(skip)]
+    pub(crate) is_hashed: bool,
 }
 
 /// An event that the contract can emit.

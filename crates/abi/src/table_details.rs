@@ -1,4 +1,4 @@
-//! The defaults of appended fields, and the indexes of tables.
+//! The defaults of appended fields, the indexes of tables, and which tables are hashed.
 //!
 //! They have a custom section of their own, so that declaring them changes no validity rule.
 
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::abi::find_item;
 use crate::decode::Decoder;
+use crate::key::DIGEST_BYTES;
 use crate::schema::validate_identifiers;
 use crate::{AbiError, Field, Table, Type};
 
@@ -27,6 +28,8 @@ pub(crate) struct TableDetails {
     defaults: Vec<FieldDefault>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub indexes: Vec<Index>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    hashed_tables: Vec<String>,
     /// The tables that their source declares as indexes, which must be among `indexes`.
     #[serde(skip_serializing)]
     listed_indexes: Vec<String>,
@@ -79,17 +82,25 @@ impl Index {
 }
 
 impl TableDetails {
-    pub const SERIALIZED_MEMBERS: [&str; 2] = ["defaults", "indexes"];
+    pub const SERIALIZED_MEMBERS: [&str; 3] = ["defaults", "indexes", "hashed_tables"];
 
-    /// Merges and validates `fragments`, and only then gives `tables` their defaults.
-    pub fn apply_fragments(fragments: Vec<Self>, tables: &mut [Table]) -> Result<Self, AbiError> {
+    /// Merges and validates `fragments`, and only then applies them to `tables`. Only in a module do
+    /// the keys of `tables` have their digests as parts, which this removes.
+    pub fn apply_fragments(
+        fragments: Vec<Self>,
+        tables: &mut [Table],
+        is_module: bool,
+    ) -> Result<Self, AbiError> {
         let mut merged = Self::default();
         for fragment in fragments {
             merged.defaults.extend(fragment.defaults);
             merged.indexes.extend(fragment.indexes);
+            merged.hashed_tables.extend(fragment.hashed_tables);
             merged.listed_indexes.extend(fragment.listed_indexes);
         }
         merged.defaults.sort();
+        merged.hashed_tables.sort();
+        merged.hashed_tables.dedup();
         (merged.indexes).sort_by(|left, right| left.name.cmp(&right.name));
         merged.validate_indexes(tables)?;
         merged.listed_indexes.clear();
@@ -98,7 +109,20 @@ impl TableDetails {
             let table = find_item("table", tables, &defaults[0].table, |table| &table.name)?;
             encoded_defaults.insert(table.name.clone(), decode_defaults(table, defaults)?);
         }
+        let mut hashed_keys = BTreeMap::new();
+        for name in &merged.hashed_tables {
+            let table = find_item("table", tables, name, |table| &table.name)?;
+            let key = if is_module {
+                remove_digest_parts(table)?
+            } else {
+                table.key.clone()
+            };
+            hashed_keys.insert(name, key);
+        }
         for table in tables {
+            if let Some(key) = hashed_keys.remove(&table.name) {
+                (table.key, table.is_hashed) = (key, true);
+            }
             table.defaults = encoded_defaults.remove(&table.name).unwrap_or_default();
         }
         Ok(merged)
@@ -136,6 +160,24 @@ impl TableDetails {
         }
         Ok(())
     }
+}
+
+fn remove_digest_parts(table: &Table) -> Result<Vec<Type>, AbiError> {
+    let digest_type = Type::Array {
+        element: Box::new(Type::U8),
+        length: DIGEST_BYTES,
+    };
+    let mut key = Vec::new();
+    for part in &table.key {
+        if *part == Type::String && key.pop().as_ref() != Some(&digest_type) {
+            return Err(AbiError::InvalidAbi(format!(
+                "hashed table `{}`: expected an array of {DIGEST_BYTES} bytes before each string of its key",
+                table.name
+            )));
+        }
+        key.push(part.clone());
+    }
+    Ok(key)
 }
 
 /// Returns the bytes of `defaults`, which are sorted, in the order of the last fields of `table`.

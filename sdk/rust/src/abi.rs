@@ -28,6 +28,20 @@ pub enum Type {
     Tuple(&'static [Type]),
 }
 
+impl Type {
+    pub(crate) const fn is_string(self) -> bool {
+        matches!(self, Self::Primitive(name) if matches!(name.as_bytes(), b"string"))
+    }
+}
+
+/// Returns whether any of `part_types` is a string.
+pub(crate) const fn has_string(part_types: &[Type]) -> bool {
+    matches!(part_types, [first, rest @ ..] if first.is_string() || has_string(rest))
+}
+
+/// The length of the digest before each string in the key of a hashed table.
+pub(crate) const KEY_DIGEST_BYTES: usize = 8;
+
 /// Field names and types, in encoding order.
 pub type Fields = &'static [(&'static str, Type)];
 
@@ -63,16 +77,16 @@ pub struct IndexDeclaration {
 #[doc(hidden)]
 #[derive(Clone, Copy)]
 pub enum Declaration {
-    /// A table's name, the type of its value, and the default of each field. It is empty without one.
-    Defaults(&'static str, Type, &'static [FieldDefault]),
+    /// A table's name, the type of its value, the default of each field, and whether it is hashed.
+    Rows(&'static str, Type, &'static [FieldDefault], bool),
     /// A table's name, the action that builds its indexes, and the indexes.
     Indexes(&'static str, &'static str, &'static [IndexDeclaration]),
     /// The name of an index with `#[table]`, which some table must update.
     ListedIndex(&'static str),
     /// The name, the arguments, the return type and whether it is a view.
     Action(&'static str, Fields, Type, bool),
-    /// The name, the key's parts in two slices, and the type of the value.
-    Table(&'static str, [&'static [Type]; 2], Type),
+    /// The name, the key's parts in two slices, the type of the value, and whether it is hashed.
+    Table(&'static str, [&'static [Type]; 2], Type, bool),
     /// The name and the type of a table's value or of an action's arguments. It is empty without a map.
     Maps(&'static str, Type),
     Event(Type),
@@ -84,7 +98,7 @@ pub enum Declaration {
 impl Declaration {
     pub const fn describe_maps(self) -> Self {
         match self {
-            Self::Table(name, _, value_type) => Self::Maps(name, value_type),
+            Self::Table(name, _, value_type, _) => Self::Maps(name, value_type),
             _ => panic!("only a table declares its maps"),
         }
     }
@@ -112,9 +126,13 @@ impl Declaration {
             writer.write_text(r#"{"version":1,"#);
         }
         match self {
-            Self::Defaults(table, value_type, defaults) => {
+            Self::Rows(table, value_type, defaults, is_hashed) => {
                 if let Type::Struct(_, fields) = value_type {
                     writer.write_defaults(table, fields, defaults);
+                }
+                if is_hashed {
+                    writer.write_text(r#"{"hashed_tables":[""#);
+                    writer.write_text(table).write_text(r#""]}"#);
                 }
                 return writer;
             }
@@ -157,13 +175,12 @@ impl Declaration {
                     writer.write_text(r#","is_view":true"#);
                 }
             }
-            Self::Table(name, [leading_parts, trailing_parts], value_type) => {
+            Self::Table(name, [leading_parts, trailing_parts], value_type, is_hashed) => {
                 writer.write_text(r#""tables":[{"name":""#);
                 writer.write_text(name).write_text(r#"","key":["#);
+                writer.write_key_parts(leading_parts, is_hashed);
                 if !leading_parts.is_empty() {
-                    writer
-                        .write_types(leading_parts)
-                        .write_separator(trailing_parts);
+                    writer.write_separator(trailing_parts);
                 }
                 writer.write_types(trailing_parts);
                 writer.write_text(r#"],"value":"#).write_type(value_type);
@@ -211,7 +228,7 @@ const fn strip_raw_prefix(identifier: &str) -> &str {
 }
 
 /// Returns the encoded length of `Default::default()`, for the types that encode it as zero bytes.
-const fn count_zero_bytes(value_type: Type) -> usize {
+pub(crate) const fn count_zero_bytes(value_type: Type) -> usize {
     match value_type {
         Type::Primitive(name) => match name.as_bytes() {
             b"bool" | [_, b'8'] => 1,
@@ -358,6 +375,18 @@ impl<const CAPACITY: usize> JsonWriter<CAPACITY> {
             fields = rest;
         }
         self.write_text("]")
+    }
+
+    /// A digest is a part of its own, so a reader that knows only this section finds no wrong row.
+    const fn write_key_parts(&mut self, mut parts: &[Type], is_hashed: bool) {
+        while let [part, rest @ ..] = parts {
+            if is_hashed && part.is_string() {
+                self.write_type(Type::Array(&Type::Primitive("u8"), KEY_DIGEST_BYTES));
+                self.write_text(",");
+            }
+            self.write_type(*part).write_separator(rest);
+            parts = rest;
+        }
     }
 
     const fn write_types(&mut self, mut types: &[Type]) -> &mut Self {

@@ -97,13 +97,14 @@ macro_rules! __expand_function {
 #[macro_export]
 macro_rules! __expand_table {
     (
-        @declare $identity:expr;
+        @declare $is_ordered:literal $identity:expr;
         $(#[$attribute:meta])* $visibility:vis const $name:ident: $table_type:ty = $table:expr;
     ) => {
         $(#[$attribute])*
         $visibility const $name: $table_type = <$table_type>::declare(
             $table,
             $crate::TableAttribute {
+                is_ordered: $is_ordered,
                 identity: $identity,
                 foreign_guard: $crate::__guard_in_dependency!(
                     "use of the table ", stringify!($name),
@@ -116,12 +117,12 @@ macro_rules! __expand_table {
         $crate::__declare_in_abi!("meterchain.maps", $name.get_declaration().describe_maps());
     };
     (
-        $build_action:literal $identity:expr;
+        $build_action:literal $is_ordered:literal $identity:expr;
         $(#[$attribute:meta])*
         $visibility:vis const $name:ident: IndexedTable<$key:ty, $value:ty $(,)?> = $table:expr;
     ) => {
         $crate::__expand_table!(
-            @declare $identity;
+            @declare $is_ordered $identity;
             $(#[$attribute])* $visibility const $name: IndexedTable<$key, $value> = $table;
         );
         $crate::__declare_in_abi!("meterchain.tables", $crate::abi::Declaration::Indexes(
@@ -142,11 +143,11 @@ macro_rules! __expand_table {
         };
     };
     (
-        $build_action:literal $identity:expr;
+        $build_action:literal $is_ordered:literal $identity:expr;
         $(#[$attribute:meta])* $visibility:vis const $name:ident: $table_type:ty = $table:expr;
     ) => {
         $crate::__expand_table!(
-            @declare $identity; $(#[$attribute])* $visibility const $name: $table_type = $table;
+            @declare $is_ordered $identity; $(#[$attribute])* $visibility const $name: $table_type = $table;
         );
         const _: () = assert!(
             !<$table_type>::IS_INDEXED,

@@ -87,7 +87,7 @@ impl<K: Key, V: Data, I: Key> Index<K, V, I> {
     #[doc(hidden)]
     pub const fn get_declaration(&self) -> Declaration {
         let key_types = [I::PART_TYPES, K::PART_TYPES];
-        Declaration::Table(self.declaration.name, key_types, <()>::TYPE)
+        Declaration::Table(self.declaration.name, key_types, <()>::TYPE, false)
     }
 
     #[doc(hidden)]

@@ -10,7 +10,7 @@ use crate::{
     TableAttribute, abort,
 };
 
-/// A [`Table`] whose writes keep its indexes current.
+/// An ordered [`Table`] whose writes keep its indexes current.
 ///
 /// ```no_run
 /// # use meterchain_sdk::prelude::*;
@@ -58,7 +58,13 @@ impl<K: Key, V: Data> IndexedTable<K, V> {
     #[doc(hidden)]
     pub const fn declare(table: MissingTableAttribute<Self>, attribute: TableAttribute) -> Self {
         Self {
-            table: Table::declare(MissingTableAttribute(table.0.table), attribute),
+            table: Table::declare(
+                MissingTableAttribute(table.0.table),
+                TableAttribute {
+                    is_ordered: true,
+                    ..attribute
+                },
+            ),
             indexes: table.0.indexes,
         }
     }

@@ -3,7 +3,7 @@
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use crate::abi::Type;
+use crate::abi::{KEY_DIGEST_BYTES, Type, count_zero_bytes};
 use crate::data::INITIAL_BUFFER_BYTES;
 use crate::{Data, Name};
 
@@ -148,6 +148,33 @@ pub(crate) fn encode_row_key(table_name: &str, key: &impl Key) -> Vec<u8> {
     row_key.push(0);
     key.encode_key(&mut row_key);
     row_key
+}
+
+/// Returns `row_key`, which has the `part_types`, with a digest before each string. The digest
+/// covers the key up to the end of that string.
+///
+/// An access pays for the depth of its key in the state's tree, where each key that shares a longer
+/// prefix with it can add a level. With the digest, each level takes twice as many attempts.
+pub(crate) fn insert_digests(row_key: &[u8], part_types: &[Type]) -> Vec<u8> {
+    let find_text_end = |bytes: &[u8]| bytes.iter().take_while(|byte| **byte != 0).count() + 1;
+    let (name, mut parts) = row_key.split_at(find_text_end(row_key));
+    let mut output = name.to_vec();
+    for part_type in part_types {
+        let part;
+        (part, parts) = parts.split_at(match part_type {
+            Type::Primitive("string" | "name") => find_text_end(parts),
+            _ => count_zero_bytes(*part_type),
+        });
+        let start = output.len();
+        output.extend_from_slice(part);
+        if part_type.is_string() {
+            let digest = crate::compute_sha256(&output);
+            output.truncate(start);
+            output.extend_from_slice(&digest[..KEY_DIGEST_BYTES]);
+            output.extend_from_slice(part);
+        }
+    }
+    output
 }
 
 /// Decodes a key that occupies all of `parts`.

@@ -3,8 +3,8 @@
 use alloc::vec::Vec;
 use core::marker::PhantomData;
 
-use crate::abi::{Declaration, IndexIdentity};
-use crate::key::{decode_whole_key, encode_row_key};
+use crate::abi::{Declaration, IndexIdentity, has_string};
+use crate::key::{decode_whole_key, encode_row_key, insert_digests};
 use crate::scan::KeyScan;
 use crate::store::{lock_row, read_value, remove_row, write_value};
 use crate::{Data, Key, KeyPrefix, SdkError, abort};
@@ -23,6 +23,8 @@ pub struct MissingTableAttribute<T>(pub(crate) T);
 #[doc(hidden)]
 #[derive(Clone, Copy, Default)]
 pub struct TableAttribute {
+    /// Whether it is `#[table(ordered)]`.
+    pub is_ordered: bool,
     /// The digest of an index's closure, if that only selects fields.
     pub identity: Option<&'static IndexIdentity>,
     /// Makes a module invalid that uses the table of another project, whose rows it does not have.
@@ -31,11 +33,16 @@ pub struct TableAttribute {
 
 /// A persistent map, ordered by key. Declare it as a constant with the `#[table]` attribute.
 ///
+/// If `K` has a `String`, the table is hashed instead, so that no player's keys can make those of
+/// another expensive. It then has no scans. `#[table(ordered)]` keeps the order, for scans and for
+/// the rows that an SDK before 0.5.0 wrote.
+///
 /// Reading a row that does not decode as `V` aborts with [`SdkError::InvalidRow`]. An upgrade can
 /// append a variant to an enum, or a field with `#[data(default)]` to the struct `V`. Any other
 /// change of `V` needs a new table.
 pub struct Table<K, V> {
     pub(crate) name: &'static str,
+    is_ordered: bool,
     foreign_guard: Option<fn()>,
     row_type: PhantomData<fn() -> (K, V)>,
 }
@@ -51,12 +58,14 @@ impl<K, V> Copy for Table<K, V> {}
 impl<K: Key, V: Data> Table<K, V> {
     #[doc(hidden)]
     pub const IS_INDEXED: bool = false;
+    const HAS_STRING_KEY: bool = has_string(K::PART_TYPES);
 
     /// Defines the table called `name`, which is an ASCII identifier.
     #[allow(clippy::new_ret_no_self, reason = "`#[table]` unwraps the result")]
     pub const fn new(name: &'static str) -> MissingTableAttribute<Self> {
         MissingTableAttribute(Self {
             name,
+            is_ordered: false,
             foreign_guard: None,
             row_type: PhantomData,
         })
@@ -64,20 +73,29 @@ impl<K: Key, V: Data> Table<K, V> {
 
     #[doc(hidden)]
     pub const fn declare(table: MissingTableAttribute<Self>, attribute: TableAttribute) -> Self {
+        assert!(
+            attribute.is_ordered || !Self::HAS_STRING_KEY || cfg!(not(meterchain_protocol_1)),
+            "protocol version 1 cannot hash a `String` key; use `#[table(ordered)]`"
+        );
         Self {
+            is_ordered: attribute.is_ordered,
             foreign_guard: attribute.foreign_guard,
             ..table.0
         }
     }
 
+    const fn is_hashed(&self) -> bool {
+        Self::HAS_STRING_KEY && !self.is_ordered
+    }
+
     #[doc(hidden)]
     pub const fn get_declaration(&self) -> Declaration {
-        Declaration::Table(self.name, [K::PART_TYPES, &[]], V::TYPE)
+        Declaration::Table(self.name, [K::PART_TYPES, &[]], V::TYPE, self.is_hashed())
     }
 
     #[doc(hidden)]
     pub const fn get_row_declaration(&self) -> Declaration {
-        Declaration::Defaults(self.name, V::TYPE, V::FIELD_DEFAULTS)
+        Declaration::Rows(self.name, V::TYPE, V::FIELD_DEFAULTS, self.is_hashed())
     }
 
     /// Returns the value stored at `key`.
@@ -135,6 +153,11 @@ impl<K: Key, V: Data> Table<K, V> {
     }
 
     fn scan_rows(&self, prefix: &impl Key) -> Rows<K, V> {
+        assert!(
+            !self.is_hashed(),
+            "a scan of `{}`, whose key has a `String`, needs `#[table(ordered)]`",
+            self.name
+        );
         Rows {
             table: *self,
             keys: KeyScan::new(self.encode_row_key(prefix)),
@@ -144,7 +167,11 @@ impl<K: Key, V: Data> Table<K, V> {
     #[inline]
     pub(crate) fn encode_row_key(&self, key: &impl Key) -> Vec<u8> {
         self.foreign_guard.inspect(|guard| guard());
-        encode_row_key(self.name, key)
+        let row_key = encode_row_key(self.name, key);
+        match cfg!(not(meterchain_protocol_1)) && self.is_hashed() {
+            true => insert_digests(&row_key, K::PART_TYPES),
+            false => row_key,
+        }
     }
 
     /// Returns the row whose stored key is `row_key`.

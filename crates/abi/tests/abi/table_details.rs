@@ -162,3 +162,37 @@ fn index_is_complete_by_its_own_progress_or_without_rows() {
         );
     }
 }
+
+#[test]
+fn hashed_table_hides_the_digest_before_each_string() {
+    let create_abi = |key: Value| {
+        let abi = json!({"version": 1, "tables": [{"name": "names", "key": key, "value": "u8"}]})
+            .to_string();
+        let details = r#"{"hashed_tables":["names"]}"#;
+        let module = format!(
+            r#"(module (@custom "meterchain.abi" {abi:?}) (@custom "meterchain.tables" {details:?}))"#
+        );
+        Abi::from_wasm(&wat::parse_str(module).unwrap()).unwrap()
+    };
+    assert!(
+        create_abi(json!(["u64", "string"]))
+            .check_sections()
+            .is_err()
+    );
+    let abi = create_abi(json!([{"array": {"element": "u8", "length": 8}}, "string"]));
+    assert_eq!(
+        Abi::from_json(serde_json::to_string(&abi).unwrap()).unwrap(),
+        abi
+    );
+    let table = abi.get_table("names").unwrap();
+    let mut key = [
+        b"names\0",
+        &hex::decode("df9f20230a212b10").unwrap()[..],
+        b"ann\0",
+    ]
+    .concat();
+    assert_eq!(table.encode_key(&json!("ann")).unwrap(), key);
+    assert_eq!(table.decode_key(&key).unwrap(), "ann");
+    key[6] ^= 1;
+    assert!(table.decode_key(&key).is_err());
+}

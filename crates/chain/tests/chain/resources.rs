@@ -337,18 +337,14 @@ fn module_does_not_end_a_run_within_its_reservation() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: other keys raise a charge")]
-fn known_issue_long_keys_raise_the_charge_for_their_prefix() {
+fn lookup_pays_for_the_depth_that_longer_keys_add() {
     let charges_us = [0, 200].map(|row_count| {
         let mut chain = TestChain::with_genesis(|genesis| {
             genesis.contracts[1].rows = create_deep_rows(1, row_count);
         });
         chain.run_script(&[GetRow(1)]).resource_us
     });
-    assert_eq!(
-        charges_us[0], charges_us[1],
-        "known issue: other keys raise a charge"
-    );
+    assert!(charges_us[1] > charges_us[0] + 100, "{charges_us:?}");
 }
 
 /// Returns a deployment whose `max_cpu_us` covers its bytes, but not its compilation.

@@ -36,7 +36,7 @@ impl ChangeKind {
     fn get_advice(self) -> &'static str {
         match self {
             Self::Table => {
-                "stored rows would be misread; give an appended field #[data(default)], or a changed table a new name"
+                "stored rows would be misread; give an appended field #[data(default)], a table that became hashed #[table(ordered)], or a changed table a new name"
             }
             Self::Map => {
                 "a list with a repeated key does not decode as a map; remove the repeated keys first, or keep the list"

@@ -5,6 +5,7 @@ use serde_json::{Value, json};
 use crate::contract::{get_contract_path, run_offline};
 use crate::contract_safety::write_source;
 use crate::support::TestDevnet;
+use crate::upgrade_checks::{deploy_source, fill_rows, start_contract_devnet};
 
 const PICK_SOURCE: &str =
     r#"#[action] pub fn pick(index: u8) -> u8 { log!("index {index}"); [7][usize::from(index)] }"#;
@@ -213,4 +214,80 @@ fn marketplace_example_trades_with_sponsored_players() {
     );
     run_json("contract resume market --sender player1");
     devnet.run_json(&open_chest);
+}
+
+/// `fill` adds nicknames that extend `ann`, each of which deepens its path in an ordered table.
+fn create_nickname_source(attribute: &str) -> String {
+    format!(
+        r#"{attribute} const SCORES: Table<(u8, String, bool), u32> = Table::new("scores");
+           #[action] pub fn fill(start: u32, end: u32) {{
+               (start..end).for_each(|length| SCORES.set(&(1, format!("ann{{}}~", "!".repeat(length as usize)), true), &length))
+           }}
+           #[action] pub fn register(nickname: String) {{ SCORES.update(&(1, nickname, true), |score| *score += 1) }}
+           #[view] pub fn count_scores() -> u64 {{ SCORES.iter().count() as u64 }}"#
+    )
+}
+
+#[test]
+fn long_keys_raise_the_charge_for_their_prefix_only_in_an_ordered_table() {
+    let devnet = start_contract_devnet("");
+    let [hashed, ordered] =
+        [("hashed", "#[table]"), ("ordered", "#[table(ordered)]")].map(|(account, attribute)| {
+            deploy_source(
+                &devnet,
+                &create_nickname_source(attribute),
+                &format!("--account {account}"),
+            )
+            .expect_success();
+            let call_action = |action: &str| {
+                devnet.run_json(&format!(
+                    "contract call --devnet net --sender player0 {account} {action}"
+                ))
+            };
+            let simulate_charge = || {
+                call_action(r#"register {"nickname":"ann"} --simulate"#)["resource_us"]
+                    .as_u64()
+                    .unwrap()
+            };
+            let charge_before_us = simulate_charge();
+            for start in [0, 100] {
+                call_action(&format!(
+                    r#"fill {{"start":{start},"end":{}}}"#,
+                    start + 100
+                ));
+            }
+            simulate_charge() - charge_before_us
+        });
+    assert_eq!(hashed, 0);
+    assert!(ordered > 100, "{ordered}");
+}
+
+#[test]
+fn hashed_table_is_read_by_its_text_and_replaces_no_ordered_one() {
+    let devnet = start_contract_devnet("");
+    deploy_source(&devnet, &create_nickname_source("#[table]"), "").expect_success();
+    fill_rows(&devnet, 0, 3);
+    let query_rows =
+        |key: &str| devnet.run_json(&format!("contract query quest scores {key} --devnet net"));
+    assert_eq!(query_rows("1 ann!!~ true")["value"], 2);
+    assert_eq!(
+        query_rows("1 ann!~")["rows"],
+        json!([{ "key": [1, "ann!~", true], "value": 1 }])
+    );
+    assert_eq!(query_rows("1")["rows"].as_array().unwrap().len(), 3);
+    (devnet.run_command("contract view quest count_scores --devnet net"))
+        .expect_failure("needs `#[table(ordered)]`");
+
+    deploy_source(
+        &devnet,
+        &create_nickname_source("#[table(ordered)]"),
+        "--account earlier",
+    )
+    .expect_success();
+    deploy_source(
+        &devnet,
+        &create_nickname_source("#[table]"),
+        "--account earlier",
+    )
+    .expect_failure("key of table scores: (u8,string,bool) became hashed(u8,string,bool)");
 }

@@ -27,8 +27,14 @@ pub fn view(_attribute: TokenStream, item: TokenStream) -> TokenStream {
 
 /// Adds a constant `Table`, `IndexedTable` or `Index` to the ABI, which lets clients read its rows as
 /// JSON and `contract deploy` check its upgrades. Only an index can do without it.
+///
+/// A `Table` whose key has a `String` needs `#[table(ordered)]` for scans.
 #[proc_macro_attribute]
-pub fn table(_attribute: TokenStream, item: TokenStream) -> TokenStream {
+pub fn table(attribute: TokenStream, item: TokenStream) -> TokenStream {
+    let is_ordered = !attribute.is_empty();
+    if is_ordered && attribute.to_string() != "ordered" {
+        return parse_tokens(r#"compile_error!("expected `#[table]` or `#[table(ordered)]`");"#);
+    }
     let identity = match index_definition::find_field_selection(item.clone()) {
         Some(text) => format!(r#"Some(b"{:016x}")"#, compute_digest(&text)),
         None => "None".into(),
@@ -37,7 +43,7 @@ pub fn table(_attribute: TokenStream, item: TokenStream) -> TokenStream {
     let tokens = (item.clone().into_iter()).skip_while(|token| token.to_string() != "const");
     let digest = compute_digest(&TokenStream::from_iter(tokens).to_string());
     let arguments = parse_tokens(&format!(
-        r#""build-indexes.{digest:016x}" ::core::option::Option::{identity};"#
+        r#""build-indexes.{digest:016x}" {is_ordered} ::core::option::Option::{identity};"#
     ));
     forward_item("__expand_table", TokenStream::from_iter([arguments, item]))
 }

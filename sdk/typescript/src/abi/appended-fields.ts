@@ -26,7 +26,7 @@ export function removeAppendedValues(row: unknown, expected: AbiTable): unknown 
 }
 
 /** A node's ABI is not proven, so `deployed` gives only the defaults of the fields that `table` lacks. */
-export function mergeDefaults(trusted: Abi, deployed: Abi, table: AbiTable): Abi["defaults"] {
+export function mergeDefaults(trusted: Abi, deployed: Abi, table: AbiTable): NonNullable<Abi["defaults"]> {
   const isAppended = (field: string) => getFields(table).every(({ name }) => name !== field);
   return [...(trusted.defaults ?? []), ...(deployed.defaults ?? []).filter(({ field }) => isAppended(field))];
 }

@@ -1,10 +1,12 @@
 /** Conversion of values and row keys to bytes. */
 
-import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
 import { AbiError } from "../errors.js";
 import { parseValue } from "./parse.js";
 import {
+  type Abi,
   type AbiTable,
   type AbiType,
   findVariantIndex,
@@ -12,6 +14,8 @@ import {
   INTEGER_LAYOUTS,
   type IntegerType,
 } from "./schema.js";
+
+const KEY_DIGEST_BYTES = 8;
 
 /** Returns the Borsh encoding of `value`, or throws an {@link AbiError} that starts with `path`. */
 export function encodeValue(type: AbiType, value: unknown, path?: string): Uint8Array {
@@ -35,14 +39,23 @@ export function parseKeyParts(table: AbiTable, parts: unknown, isComplete: boole
 
 /**
  * Returns the bytes under which a contract stores the row `key` of `table`, or their prefix unless `isComplete`.
- * Their order is the keys' order.
+ * Their order is the keys' order, unless `abi` has the table among its `hashed_tables`.
  */
-export function encodeRowKey(table: AbiTable, key: unknown, isComplete = true): Uint8Array {
+export function encodeRowKey(
+  table: AbiTable,
+  key: unknown,
+  isComplete = true,
+  abi?: Pick<Abi, "hashed_tables">,
+): Uint8Array {
   const parts = parseKeyParts(table, key, isComplete);
   const encoder = new Encoder();
   encoder.writeBytes(utf8ToBytes(`${table.name}\0`));
-  for (const [index, type] of table.key.slice(0, parts.length).entries())
-    encoder.writeBytes(encodeKeyPart(type, parts[index]));
+  for (const [index, type] of table.key.slice(0, parts.length).entries()) {
+    const bytes = encodeKeyPart(type, parts[index]);
+    if (type === "string" && abi?.hashed_tables?.includes(table.name))
+      encoder.writeBytes(sha256(concatBytes(encoder.getBytes(), bytes)).subarray(0, KEY_DIGEST_BYTES));
+    encoder.writeBytes(bytes);
+  }
   return encoder.getBytes();
 }
 

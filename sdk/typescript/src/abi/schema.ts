@@ -52,6 +52,8 @@ export interface Abi {
     readonly field: string;
     readonly value_hex: string;
   }[];
+  /** The tables in whose keys a digest precedes each string. */
+  readonly hashed_tables?: readonly string[];
   readonly indexes?: readonly {
     readonly name: string;
     readonly table: string;

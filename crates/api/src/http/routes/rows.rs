@@ -124,6 +124,11 @@ pub async fn list_rows(
         refuse_incomplete_index(scope, &pinned, contract, abi.find_index(&table_name))?;
         let prefix_parts = table.parse_key_parts(range.prefix.as_deref().unwrap_or_default());
         let prefix = state_key::row(&contract, &table.encode_key_prefix(&prefix_parts)?);
+        // A client that does not hash a key would continue at an arbitrary row.
+        let is_unhashed = |key: &[u8]| table.is_hashed() && table.decode_key(key).is_err();
+        if cursor.as_deref().is_some_and(is_unhashed) {
+            return Err(ApiError::invalid_cursor());
+        }
         let after = cursor.map(|row_key| state_key::row(&contract, &row_key));
         if after.as_ref().is_some_and(|key| !key.starts_with(&prefix)) {
             return Err(ApiError::invalid_cursor());

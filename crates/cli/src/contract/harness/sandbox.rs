@@ -109,12 +109,23 @@ impl Sandbox {
     }
 
     pub fn get_row(&self, row: protocol::Row) -> Result<Option<Vec<u8>>> {
-        let key = state_key::row(&row.contract.as_str().parse()?, &row.key);
+        let contract = row.contract.as_str().parse()?;
+        let key = state_key::row(&contract, &self.convert_row_key(contract, row.key)?);
         Ok(self.state.get(&key)?.map(Vec::from))
     }
 
-    pub fn set_row(&mut self, row: protocol::Row) -> Result<()> {
+    /// A test encodes each key as that of an ordered table.
+    fn convert_row_key(&self, contract: Name, key: Vec<u8>) -> Result<Vec<u8>> {
+        let table_name = std::ffi::CStr::from_bytes_until_nul(&key)?.to_str()?;
+        match (self.abis.get(&contract)).and_then(|abi| abi.get_table(table_name).ok()) {
+            Some(table) => Ok(table.convert_ordered_key(key)?),
+            None => Ok(key),
+        }
+    }
+
+    pub fn set_row(&mut self, mut row: protocol::Row) -> Result<()> {
         let contract = row.contract.as_str().parse()?;
+        row.key = self.convert_row_key(contract, row.key)?;
         let table_name = row.key.split(|byte| *byte == 0).next();
         let indexes = self.abis.get(&contract).into_iter().flat_map(Abi::indexes);
         let indexes = indexes.filter(|index| Some(index.table.as_bytes()) == table_name);

@@ -1,6 +1,6 @@
 # One player's long keys raise the charge for another's key
 
-Status: open.
+Status: fixed for the tables that need no order, and a [stated limit](../../../../docs/reference/limits.md) for the others.
 
 **Found by** a tester of accounts and rights.
 
@@ -22,6 +22,19 @@ unpaid costs views, which cancels draws. Writing the prefix, as the tester's cal
 
 **Why no price fixes it.** The author can send the victim's call from another account, and no rule can tell the two
 apart. So both pay for the walk, or neither does. Only a tree whose depth no key can raise removes the walk, which means
-[another state commitment](../../decisions/storage/ordered-state.md), with new proofs and pages. That was not built.
+[another state commitment](../../../decisions/storage/ordered-state.md), with new proofs and pages. That was not built.
 
-**Test.** `known_issue_long_keys_raise_the_charge_for_their_prefix` is expected to fail.
+**Fix.** The SDK puts 8 bytes of a digest before each string of a `Table`'s key, unless it is `#[table(ordered)]` or indexed. The first
+64 levels are free, and each level that an attacker adds takes twice as many hashes as the one before.
+
+| Option | Verdict |
+|---|---|
+| Hash only on request | Leaves the default open to the attack |
+| Replace the text with its digest | Clients could no longer list the keys |
+| A hashed row and an ordered copy of its key | A first write still pays for the depth, and that was the tester's call |
+| Let a contract scan a hashed table | Existing code would silently get another order, so it panics instead |
+| Declare the digest only in the new section | A node of 0.4.0 would answer `unknown_row` for a stored row. As a part of the key, it makes that node refuse the request |
+
+Stored rows stay readable: `deploy` refuses to hash an ordered table, and names the attribute.
+
+**Test.** `contract_features::long_keys_raise_the_charge_for_their_prefix_only_in_an_ordered_table`.
