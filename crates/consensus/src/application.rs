@@ -53,8 +53,8 @@ pub trait Application: Clone + Send + Sync + 'static {
     /// for one view, even across restarts.
     fn propose(&self, context: ViewContext) -> Receiver<Hash>;
 
-    /// Returns whether `block_id` is a valid block for `context`. `false` is permanent, so the
-    /// request stays pending while data is missing or the block is early by the local clock.
+    /// Returns whether `block_id` is a valid block for `context`. `false` gives the view up, so the
+    /// request stays pending while data is missing or the block is slightly early by the local clock.
     fn verify(&self, context: ViewContext, block_id: Hash) -> Receiver<bool>;
 
     /// Returns true once the notarized `block_id` is replayed and synced to disk. For the last
@@ -64,6 +64,11 @@ pub trait Application: Clone + Send + Sync + 'static {
     /// Returns, once the block is known, whether it is the last of its epoch. After such a block,
     /// consensus accepts only the same block again, without calling `verify`.
     fn is_epoch_boundary(&self, block_id: Hash) -> Receiver<bool>;
+
+    /// Returns `None` while no disk operation is pending, and else a number that changes when one ends.
+    fn get_disk_operation(&self) -> Option<u64> {
+        None
+    }
 
     /// Reports progress.
     fn report(&self, event: Event);

@@ -13,14 +13,16 @@ use commonware_cryptography::sha256::Digest;
 use meterchain_types::Hash;
 use tokio::sync::oneshot;
 
-use crate::turns::{BeaconSender, Turns};
+use crate::control::ControlSender;
+use crate::turns::{Turns, send_beacons};
 use crate::{Application, RuntimeContext, ViewContext};
 
 pub(crate) struct EngineAutomaton<E, A> {
     context: Arc<E>,
     application: A,
     turns: Turns,
-    beacons: BeaconSender,
+    /// Present while a voter may run release 0.4.0.
+    beacons: Option<ControlSender>,
     /// The highest view for which this producer may have built a block, in any process.
     last_built_view: Arc<AtomicU64>,
 }
@@ -42,7 +44,7 @@ impl<E: RuntimeContext, A: Application> EngineAutomaton<E, A> {
         context: E,
         application: A,
         turns: Turns,
-        beacons: BeaconSender,
+        beacons: Option<ControlSender>,
         last_built_view: u64,
     ) -> Self {
         Self {
@@ -97,58 +99,53 @@ impl<E: RuntimeContext, A: Application> Automaton for EngineAutomaton<E, A> {
 
     async fn propose(&mut self, context: Self::Context) -> oneshot::Receiver<Digest> {
         let context = convert_context(&context);
-        if self
-            .last_built_view
-            .fetch_max(context.view, Ordering::Relaxed)
-            >= context.view
-            || self
-                .turns
-                .update(|monitor, _| monitor.is_skipped(context.view))
+        let (turns, view) = (self.turns.clone(), context.view);
+        if self.last_built_view.fetch_max(view, Ordering::Relaxed) >= view
+            || turns.update(|monitor, _| monitor.is_skipped(view))
         {
-            (self.turns).update(|monitor, _| monitor.record_decline(context.view));
+            turns.update(|monitor, _| monitor.record_verdict(view, false));
             return oneshot::channel().1;
         }
+        if let Some(control) = self.beacons.clone() {
+            let turns = turns.clone();
+            (self.context.child("beacons"))
+                .spawn(move |clock| send_beacons(clock, turns, control, view));
+        }
         let block_id = self.application.propose(context);
-        let (mut sender, receiver) = oneshot::channel();
-        let turns = self.turns.clone();
-        let proposal = async move {
-            tokio::select! {
-                biased;
-                () = sender.closed() => false,
-                block_id = block_id => {
-                    if block_id.is_err() {
-                        turns.update(|monitor, _| monitor.record_decline(context.view));
-                    }
-                    block_id.is_ok_and(|id| sender.send(Digest(id.0)).is_ok())
-                }
-            }
-        };
-        let (beacons, turns, view) = (self.beacons.clone(), self.turns.clone(), context.view);
-        let is_view_over = move || turns.update(|monitor, _| monitor.has_left_view(view));
-        (self.context.child("beacons"))
-            .spawn(move |clock| beacons.send_beacons(clock, view, proposal, is_view_over));
-        receiver
+        self.spawn_request(async move {
+            let block_id = block_id.await.ok();
+            turns.update(|monitor, _| {
+                monitor.record_proposal(view);
+                monitor.record_verdict(view, block_id.is_some());
+            });
+            block_id.map(|block_id| Digest(block_id.0))
+        })
     }
 
     async fn verify(&mut self, context: Self::Context, payload: Digest) -> oneshot::Receiver<bool> {
-        let context = convert_context(&context);
-        let block_id = Hash(payload.0);
-        self.turns
-            .update(|monitor, now| monitor.record_proposal(context.view, now));
-        let application = self.application.clone();
+        let (context, block_id) = (convert_context(&context), Hash(payload.0));
+        let (application, turns) = (self.application.clone(), self.turns.clone());
+        turns.update(|monitor, _| monitor.record_proposal(context.view));
         self.spawn_request(async move {
-            if is_parent_boundary(&application, context).await? {
-                return Some(block_id == context.parent_id);
-            }
-            application.verify(context, block_id).await.ok()
+            let is_valid = match is_parent_boundary(&application, context).await? {
+                true => block_id == context.parent_id,
+                false => application.verify(context, block_id).await.ok()?,
+            };
+            turns.update(|monitor, _| monitor.record_verdict(context.view, is_valid));
+            Some(is_valid)
         })
     }
 }
 
 impl<E: RuntimeContext, A: Application> CertifiableAutomaton for EngineAutomaton<E, A> {
     async fn certify(&mut self, round: Round, payload: Digest) -> oneshot::Receiver<bool> {
-        self.application
-            .certify(round.epoch().get(), round.view().get(), Hash(payload.0))
+        let (turns, view) = (self.turns.clone(), round.view().get());
+        let verdict = (self.application).certify(round.epoch().get(), view, Hash(payload.0));
+        self.spawn_request(async move {
+            let is_valid = verdict.await.ok()?;
+            turns.update(|monitor, _| monitor.record_verdict(view, is_valid));
+            Some(is_valid)
+        })
     }
 }
 

@@ -11,7 +11,6 @@ use std::time::{Duration, UNIX_EPOCH};
 use commonware_runtime::Clock;
 use meterchain_crypto::get_quorum;
 use meterchain_platform::WallClock;
-use meterchain_types::timing::CERTIFICATION_TIMEOUT;
 
 use crate::clock_floor::ClockFloor;
 
@@ -93,17 +92,6 @@ pub(crate) fn compute_correction_us(mut differences_us: Vec<i64>, producer_count
     } else {
         correction_us
     }
-}
-
-/// Returns whether `offsets_us` has the clocks of a quorum, but no quorum of them lies within
-/// [`CERTIFICATION_TIMEOUT`].
-pub(crate) fn are_offsets_split(mut offsets_us: Vec<i64>, producer_count: usize) -> bool {
-    offsets_us.sort_unstable();
-    let quorum = get_quorum(producer_count);
-    let spreads_us =
-        (offsets_us.windows(quorum)).map(|window| window[0].abs_diff(window[quorum - 1]));
-    (spreads_us.min())
-        .is_some_and(|spread_us| Duration::from_micros(spread_us) > CERTIFICATION_TIMEOUT)
 }
 
 /// The time on which a quorum last agreed, continued by the monotonic clock.
@@ -287,18 +275,6 @@ mod tests {
                 time.select_correction_us(last_differences_us.clone(), 4, STEP_US, last_time_us),
                 0
             );
-        }
-    }
-
-    #[test]
-    fn neither_f_wrong_clocks_nor_missing_readings_split_the_clocks() {
-        for (offsets_us, expected) in [
-            (vec![0, i64::MIN, 0, 1_500_000], false),
-            (vec![0, i64::MAX], false),
-            (vec![0, -1_500_001, 0], true),
-            (vec![0, i64::MAX, 0, i64::MIN], true),
-        ] {
-            assert_eq!(are_offsets_split(offsets_us, 4), expected);
         }
     }
 

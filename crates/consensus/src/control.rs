@@ -1,15 +1,15 @@
-//! The control channel: heartbeats, clock readings, the leader's beacons and the gate's polls.
+//! The control channel: heartbeats, statuses, clock readings and the gate's polls.
 //!
 //! A producer drops a message whose kind its version does not know, so new kinds go at the end.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::Encode;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::authenticated::lookup::Oracle;
 use commonware_p2p::{Blocker, Recipients};
-use commonware_runtime::Clock;
+use commonware_runtime::{Clock, IoBufs, Spawner};
 use commonware_utils::ordered::Set;
 use meterchain_platform::{Clocks, NodeEvent, emit_event};
 use meterchain_types::{Version, decode, encode};
@@ -19,7 +19,8 @@ use crate::clock_offset::read_monotonic_us;
 use crate::gate::state::SharedGate;
 use crate::mesh::{ChannelSender, MeshReceiver};
 use crate::status::HEARTBEAT_MS;
-use crate::turns::{Turns, request_extensions};
+pub use crate::turns::Availability;
+use crate::turns::{Turns, send_statuses};
 use crate::{Application, ConsensusStatus, Event};
 
 /// A message on the control channel.
@@ -37,8 +38,8 @@ pub struct ControlMessage {
 pub enum Body {
     /// Shows that the sender is alive.
     Heartbeat {
-        /// The sender's time of day, which only release 0.2.0 reads.
-        wall_time_us: u64,
+        /// Unused. Release 0.4.0 expects these bytes.
+        reserved: u64,
     },
     /// Asks a producer in the same epoch what it knows.
     PollRequest {
@@ -64,7 +65,7 @@ pub enum Body {
         /// The sender's uncorrected time of day.
         wall_time_us: u64,
     },
-    /// Shows that the leader is building its block.
+    /// Shows a voter of release 0.4.0 that the leader is building its block. Later releases ignore it.
     Beacon {
         /// The view that the sender leads.
         view: u64,
@@ -73,11 +74,10 @@ pub enum Body {
     },
     /// Accompanies each heartbeat while the sender polls, catches up or has stopped applying blocks.
     NotVoting,
-    /// Asks the voters to keep waiting for a block that the leader's disk has delayed.
-    Extension {
-        /// The view that the sender leads.
-        view: u64,
-    },
+    /// Reserves the index of a message of release 0.4.0.
+    Reserved(u64),
+    /// Keeps the sender from falling silent, and can decline its turns without a signed vote.
+    Status(Availability),
 }
 
 /// What a producer knows about the epoch. Only the certificates can be verified.
@@ -116,15 +116,25 @@ pub struct ControlSender {
 impl ControlSender {
     /// Sends `body` to the `recipients` that pass the peer filter.
     pub fn send(&self, recipients: &Recipients<PublicKey>, body: Body) {
+        let keys = self.sender.filter_recipients(recipients);
+        self.sender.send_to_keys(keys, self.encode_message(body));
+    }
+
+    /// Sends `availability` to all peers. A lost TCP segment and a queue of datagrams can each hold up
+    /// their path for long, so it takes both.
+    pub fn broadcast_status(&self, availability: Availability) {
+        let keys = self.sender.filter_recipients(&Recipients::All);
+        let message = self.encode_message(Body::Status(availability));
+        self.sender.send_on_all_paths(keys, message);
+    }
+
+    fn encode_message(&self, body: Body) -> IoBufs {
         let message = ControlMessage {
             version: Version,
             epoch: self.epoch,
             body,
         };
-        self.sender.send_to_keys(
-            self.sender.filter_recipients(recipients),
-            encode(&message).into(),
-        );
+        encode(&message).into()
     }
 }
 
@@ -143,18 +153,21 @@ pub(crate) struct ControlActor<A> {
 }
 
 impl<A: Application> ControlActor<A> {
-    pub async fn run(mut self, context: impl Clock) {
+    pub async fn run(mut self, context: impl Clock + Spawner) {
+        let (turns, sender, application) = (
+            self.turns.clone(),
+            self.sender.clone(),
+            self.application.clone(),
+        );
+        (context.child("statuses")).spawn(|clock| send_statuses(clock, turns, sender, application));
         let interval = Duration::from_millis(HEARTBEAT_MS);
         let read_clock_us = || read_monotonic_us(&context);
         let mut timer = Box::pin(context.sleep(interval));
-        let mut extensions = Box::pin(request_extensions(self.turns.clone(), self.sender.clone()));
         loop {
             tokio::select! {
                 biased;
-                never = &mut extensions => never,
                 () = &mut timer => {
-                    let wall_time_us = self.clocks.wall.now_us();
-                    self.sender.send(&Recipients::All, Body::Heartbeat { wall_time_us });
+                    self.sender.send(&Recipients::All, Body::Heartbeat { reserved: 0 });
                     self.sender.send(&Recipients::All, Body::ClockRequest { request_time_us: read_clock_us() });
                     if !self.status.can_vote() {
                         self.sender.send(&Recipients::All, Body::NotVoting);
@@ -162,9 +175,8 @@ impl<A: Application> ControlActor<A> {
                     for key in self.status.advance_tick() {
                         self.oracle.block(key);
                     }
-                    self.update_reachability();
-                    let are_clocks_split = self.status.are_clocks_split();
-                    self.turns.update(|monitor, _| monitor.set_clocks_split(are_clocks_split));
+                    let round_trip = self.status.get_quorum_round_trip();
+                    self.turns.update(|monitor, _| monitor.set_quorum_round_trip(round_trip));
                     timer = Box::pin(context.sleep(interval));
                 }
                 received = self.receiver.recv_with_key() => {
@@ -174,15 +186,6 @@ impl<A: Application> ControlActor<A> {
                         Err(error) => tracing::debug!(peer = %name, %error, "malformed control message"),
                     }
                 }
-            }
-        }
-    }
-
-    fn update_reachability(&self) {
-        for (index, key) in self.participants.iter().enumerate() {
-            if let Some(is_reachable) = self.status.is_key_active(key) {
-                self.turns
-                    .update(|monitor, _| monitor.set_reachable(index, is_reachable));
             }
         }
     }
@@ -218,27 +221,21 @@ impl<A: Application> ControlActor<A> {
             } => {
                 self.status
                     .record_clock_reply(&key, request_time_us, wall_time_us, now_us);
-                if let Some(peer) = self.participants.position(&key) {
-                    let request_time = UNIX_EPOCH + Duration::from_micros(request_time_us);
-                    self.turns
-                        .update(|monitor, now| monitor.record_reply(peer, request_time, now));
-                }
             }
             Body::NotVoting => self.status.record_abstention(&key),
+            Body::Status(availability) => {
+                let availability = match epoch == self.sender.epoch {
+                    true => availability,
+                    false => Availability::NotVoting,
+                };
+                if let Some(index) = self.participants.position(&key) {
+                    (self.turns).update(|monitor, _| {
+                        monitor.liveness.record_availability(index, availability)
+                    });
+                }
+            }
+            Body::Beacon { .. } | Body::Reserved(_) => {}
             _ if epoch != self.sender.epoch => {}
-            Body::Beacon { view, elapsed_ms } => {
-                if let Some(sender) = self.participants.position(&key) {
-                    let elapsed = Duration::from_millis(elapsed_ms.into());
-                    self.turns
-                        .update(|monitor, now| monitor.record_beacon(sender, view, elapsed, now));
-                }
-            }
-            Body::Extension { view } => {
-                if let Some(sender) = self.participants.position(&key) {
-                    self.turns
-                        .update(|monitor, now| monitor.record_extension(sender, view, now));
-                }
-            }
             Body::PollRequest { nonce } => {
                 emit_event(NodeEvent::PollRequestReceived);
                 self.status.record_peer_start();

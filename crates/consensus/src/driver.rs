@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use commonware_consensus::simplex::{self, Engine, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
+use commonware_consensus::simplex::{self, Engine, Floor, ForwardPolicy, SkipPolicy};
 use commonware_consensus::types::{Epoch, ViewDelta};
 use commonware_cryptography::certificate::Scheme;
 use commonware_cryptography::ed25519::PublicKey;
@@ -15,10 +15,11 @@ use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_utils::{NZDuration, NZUsize};
 use meterchain_platform::{NodeEvent, emit_event};
+use meterchain_types::timing::RETRANSMISSION_INTERVAL;
 use tokio::sync::{mpsc, watch};
 
 use crate::automaton::EngineAutomaton;
-use crate::control::{ControlActor, ControlSender};
+use crate::control::{Availability, ControlActor, ControlSender};
 use crate::duplicate_key::DuplicateKeyDetector;
 use crate::elector::EpochElector;
 use crate::gate::journal::{self, BUFFER_BYTES};
@@ -30,11 +31,16 @@ use crate::layered_context::LayeredContext;
 use crate::mesh::Mesh;
 use crate::reporter::EngineReporter;
 use crate::scheme::{GatedScheme, export_certificate, get_private_key};
-use crate::turns::{BeaconSender, TurnMonitor, Turns, ViewTimerLayer};
+use crate::turns::{TurnMonitor, Turns, ViewTimerLayer, retransmit_votes};
 use crate::{
     Application, ChainStatus, ConsensusConfig, ConsensusError, EpochStart, Event, GateState,
     RuntimeContext,
 };
+
+/// The engine's timeouts, which [`Turns`] replaces.
+const ENGINE_TIMEOUT: Duration = Duration::from_hours(24 * 365);
+/// The last protocol version that a producer of release 0.4.0 can vote in.
+const LAST_BEACON_PROTOCOL_VERSION: u32 = 4;
 
 pub(crate) struct Driver<A> {
     pub config: ConsensusConfig,
@@ -98,7 +104,6 @@ impl<A: Application> Driver<A> {
         start: EpochStart,
         record: &VotingRecord,
     ) -> Result<Infallible, ConsensusError> {
-        self.config.timeouts.validate()?;
         let epoch = start.config.epoch;
         let mut chain_status = self.chain_status.clone();
         wait_for(&mut chain_status, |status| !status.is_mesh_deferred).await;
@@ -184,10 +189,8 @@ impl<A: Application> Driver<A> {
             }
         };
         let limits = derive_limits(&poll, observed_view);
-        // Only a resumed chain has a record that is further ahead than the poll.
-        if observed_view > VoteLimits::from_poll(&poll).observe_through {
-            turns.update(|monitor, _| monitor.skip_through(observed_view));
-        }
+        // The peers must not wait for a vote that this producer may not sign.
+        turns.update(|monitor, _| monitor.skip_through(limits.observe_through));
         if disk_state == DiskState::Intact {
             record.store(epoch, limits.observe_through).await?;
         }
@@ -289,7 +292,6 @@ impl<A: Application> Driver<A> {
         polled_certificates: mpsc::Receiver<Message<PublicKey>>,
     ) -> Result<Handle<()>, ConsensusError> {
         let epoch = start.config.epoch;
-        let timeouts = self.config.timeouts;
         let gate = scheme.gate.clone();
         let observe_through = gate.lock().limits.observe_through;
         let floor = match (gate.lock().highest_finalization.clone(), start.anchor_id) {
@@ -305,10 +307,8 @@ impl<A: Application> Driver<A> {
             context.child("automaton"),
             self.application.clone(),
             turns.clone(),
-            BeaconSender {
-                control: control.clone(),
-                wall_clock: self.mesh.status.get_corrected_clock(),
-            },
+            (start.config.protocol_version <= LAST_BEACON_PROTOCOL_VERSION)
+                .then(|| control.clone()),
             observe_through,
         );
         let reporter = EngineReporter {
@@ -319,6 +319,7 @@ impl<A: Application> Driver<A> {
             status: self.mesh.status.clone(),
         };
         reporter.enter_view(1);
+        control.broadcast_status(Availability::Ready);
         let config = simplex::Config {
             scheme,
             elector: EpochElector(start.config.clone()),
@@ -335,14 +336,11 @@ impl<A: Application> Driver<A> {
             replay_buffer: BUFFER_BYTES,
             write_buffer: BUFFER_BYTES,
             page_cache: journal::create_page_cache(),
-            leader_timeout: Duration::from_millis(timeouts.leader_ms),
-            certification_timeout: Duration::from_millis(timeouts.certification_ms),
-            timeout_retry: Duration::from_millis(timeouts.retry_ms),
+            leader_timeout: ENGINE_TIMEOUT,
+            certification_timeout: 2 * ENGINE_TIMEOUT,
+            timeout_retry: RETRANSMISSION_INTERVAL,
             view_retention: ViewDelta::new(16),
-            skip: SkipPolicy::Enabled {
-                timeout: Duration::from_millis(timeouts.skip_ms),
-                budget: SkipBudget::Participants,
-            },
+            skip: SkipPolicy::Disabled,
             fetch_timeout: NZDuration!(Duration::from_secs(1)),
             fetch_retry_delay: Duration::from_millis(50),
             forward: ForwardPolicy::Disabled,
@@ -354,6 +352,9 @@ impl<A: Application> Driver<A> {
             .open_epoch(epoch, Some(polled_certificates))
             .await;
         let resolver = self.mesh.resolver.open_epoch(epoch, None).await;
+        let (task_turns, senders) = (turns.clone(), [certificates.0.clone(), votes.0.clone()]);
+        (context.child("retransmissions"))
+            .spawn(|clock| retransmit_votes(clock, task_turns, senders));
         let context = LayeredContext {
             inner: LayeredContext {
                 inner: context.child("engine"),
@@ -361,7 +362,6 @@ impl<A: Application> Driver<A> {
             },
             layer: ViewTimerLayer {
                 turns,
-                control,
                 is_voter: false,
             },
         };

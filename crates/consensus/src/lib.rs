@@ -32,7 +32,7 @@ use rand::CryptoRng;
 use tokio::sync::watch;
 
 pub use application::{Application, Event, ViewContext};
-pub use config::{ConsensusConfig, Timeouts};
+pub use config::ConsensusConfig;
 pub use gate::journal::read_journal_certificates;
 pub use gate::journal_end::has_journal_end;
 pub use gate::record::{RECORD_PARTITION, authorize_voting, read_voting_record};
@@ -40,7 +40,7 @@ pub use journal_store::is_journal_partition;
 pub use mesh::{Channel, MAX_MESSAGE_BYTES, MeshReceiver, MeshSender};
 pub use status::{ConsensusStatus, GateState};
 pub use steady_context::SteadyContext;
-pub use turns::{BuildTracker, ProducerReport, SkipReason};
+pub use turns::{ProducerReport, SkipReason};
 
 /// The runtime services that consensus uses.
 pub trait RuntimeContext:
@@ -101,10 +101,6 @@ pub enum ConsensusError {
     InvalidAddress { name: Name, address: String },
     #[error("public key of producer {0} is not an Ed25519 point")]
     InvalidPublicKey(Name),
-    #[error(
-        "invalid {0:?}, expected 0 < leader_ms < certification_ms < skip_ms and 0 < retry_ms < skip_ms"
-    )]
-    InvalidTimeouts(Timeouts),
     #[error("the block log has neither a certificate of epoch {0} nor the block before that epoch")]
     MissingAnchor(u64),
     #[error("rejoin gate record: {0}")]

@@ -7,6 +7,7 @@ mod key_proof;
 mod link_host;
 mod network_config;
 mod timed_handshake;
+mod watched_stream;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -33,6 +34,7 @@ use self::link_host::MeshLinkHost;
 pub use self::network_config::MAX_MESSAGE_BYTES;
 use self::network_config::create_network_config;
 pub(crate) use self::network_config::{CONNECT_TIMEOUT, parse_addresses};
+pub(crate) use self::watched_stream::Connection;
 use crate::scheme::{decode_array, get_private_key};
 use crate::{ConsensusConfig, ConsensusError, ConsensusStatus, RuntimeContext};
 
@@ -146,7 +148,6 @@ impl MeshReceiver {
         };
         context.spawn(move |_| async move {
             while let Ok((key, message)) = receiver.recv().await {
-                sender.status.record_connection_activity(&key);
                 let Some(name) = sender.status.accept_message(&key) else {
                     continue;
                 };
@@ -209,6 +210,13 @@ impl ChannelSender {
         self.links.send_message(&mut keys, self.index, &message);
         (self.send_over_tcp)(keys, message.into());
     }
+
+    /// Like [`Self::send_to_keys`], but a distant peer gets `message` twice: as datagrams and over TCP.
+    pub(crate) fn send_on_all_paths(&self, keys: Vec<PublicKey>, message: IoBufs) {
+        let message = Bytes::from(message.coalesce());
+        (self.links).send_message(&mut keys.clone(), self.index, &message);
+        (self.send_over_tcp)(keys, message.into());
+    }
 }
 
 /// The parts of the mesh that consensus itself uses.
@@ -260,7 +268,7 @@ impl Mesh {
             }
             peer_set.push((key.clone(), addresses.get(name).cloned()));
         }
-        self.status.set_peers(&peers);
+        self.status.set_peers(&peers, &local_key);
         self.key_check.set_peers(&peers, epoch.protocol_version);
         let link_peers = peers.into_iter().map(|(key, name)| {
             let address = config.peer_addresses.get(&name).cloned();

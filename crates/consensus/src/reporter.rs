@@ -87,7 +87,7 @@ impl<A: Application> Reporter for EngineReporter<A> {
                 if view > self.gate.lock().limits.observe_through
                     && let Some((leader, reason)) = self
                         .turns
-                        .update(|monitor, now| monitor.record_nullification(view, now))
+                        .update(|monitor, _| monitor.record_nullification(view))
                 {
                     emit_event(NodeEvent::TurnSkipped {
                         reason: reason.into(),

@@ -11,11 +11,10 @@ use meterchain_platform::{PeerFilter, WallClock};
 use meterchain_types::{EpochConfig, Name};
 use parking_lot::Mutex;
 
-use crate::clock_offset::{
-    AgreedTime, CorrectedClock, PeerClock, are_offsets_split, read_monotonic_us,
-};
+use crate::clock_offset::{AgreedTime, CorrectedClock, PeerClock, read_monotonic_us};
+use crate::mesh::Connection;
 use crate::turns::{TurnMonitor, Turns};
-use crate::{BuildTracker, ConsensusConfig, ProducerReport};
+use crate::{ConsensusConfig, ProducerReport};
 
 /// The interval between heartbeats. Silence is counted in these ticks and not by a clock, so a
 /// process that was paused does not conclude that all of its peers are dead.
@@ -23,6 +22,8 @@ pub(crate) const HEARTBEAT_MS: u64 = 500;
 /// The silent ticks after which a connection is closed and dialled again. After an outage, TCP's
 /// retransmission backoff would otherwise delay recovery by up to the length of the outage.
 const RECONNECT_TICKS: u64 = 6;
+/// The ticks without a message after which a peer is inactive, and no longer chosen for any job.
+const ACTIVE_TICKS: u64 = 4;
 /// The ticks for which a peer counts as not voting after it has shown that.
 const ABSTENTION_TICKS: u64 = 2;
 /// A peer that has been silent for longer than this has missed a heartbeat.
@@ -44,7 +45,11 @@ pub enum GateState {
 
 struct Peer {
     name: Name,
-    /// The tick of the last message on the connection, even if the peer filter dropped it. For a new
+    /// Its index among the epoch's voters.
+    index: usize,
+    /// The connection from which the last byte was read.
+    connection: Connection,
+    /// The tick of the last byte on the connection, even if the peer filter drops it. For a new
     /// connection it is the tick from which a message can arrive.
     received_tick: Option<u64>,
     /// The tick of the last message that passed the peer filter.
@@ -57,6 +62,12 @@ struct Peer {
     abstention_tick: Option<u64>,
     clock: PeerClock,
     clock_reply_tick: u64,
+}
+
+impl Peer {
+    fn is_active(&self, current_tick: u64) -> bool {
+        (self.accepted_tick).is_some_and(|tick| current_tick - tick <= ACTIVE_TICKS)
+    }
 }
 
 #[derive(Default)]
@@ -75,7 +86,6 @@ struct State {
 pub struct ConsensusStatus {
     state: Arc<Mutex<State>>,
     peer_filter: Arc<dyn PeerFilter>,
-    active_ticks: u64,
     clock: Arc<CorrectedClock>,
 }
 
@@ -92,18 +102,17 @@ impl ConsensusStatus {
         Self {
             state: Arc::default(),
             peer_filter: config.peer_filter.clone(),
-            active_ticks: config.timeouts.skip_ms.div_ceil(HEARTBEAT_MS).max(2),
             clock: Arc::new(CorrectedClock::new(config.clocks.wall.clone(), move || {
                 read_monotonic_us(&monotonic_clock)
             })),
         }
     }
 
-    /// Returns false if `name` is another producer that has been silent for the skip timeout.
+    /// Returns false if `name` is another producer that has been silent for seconds.
     pub fn is_peer_active(&self, name: &Name) -> bool {
         let state = self.state.lock();
         let peer = state.peers.values().find(|peer| peer.name == *name);
-        peer.is_none_or(|peer| self.is_recent(peer, state.tick))
+        peer.is_none_or(|peer| peer.is_active(state.tick))
     }
 
     /// Returns the shorter of the last two round trips to `name`, unless it has not answered lately.
@@ -116,7 +125,7 @@ impl ConsensusStatus {
     /// Returns the number of active producers other than this one.
     pub fn get_active_peer_count(&self) -> usize {
         let state = self.state.lock();
-        let is_active = |peer: &&Peer| self.is_recent(peer, state.tick);
+        let is_active = |peer: &&Peer| peer.is_active(state.tick);
         state.peers.values().filter(is_active).count()
     }
 
@@ -135,7 +144,7 @@ impl ConsensusStatus {
         let own_count = usize::from(self.can_vote());
         let state = self.state.lock();
         let voters = state.peers.values().filter(|peer| {
-            (peer.heartbeat_tick).is_some_and(|tick| state.tick - tick <= self.active_ticks)
+            (peer.heartbeat_tick).is_some_and(|tick| state.tick - tick <= ACTIVE_TICKS)
                 && (peer.abstention_tick).is_none_or(|tick| state.tick - tick > ABSTENTION_TICKS)
         });
         (voters.count() + own_count) as i64 - get_quorum(state.peers.len() + 1) as i64
@@ -215,36 +224,28 @@ impl ConsensusStatus {
         }
     }
 
-    /// Returns the tracker that extends `view` while this producer's block waits for the disk.
-    pub fn track_build(&self, view: u64) -> BuildTracker {
-        let turns = self.get_turns();
-        BuildTracker { turns, view }
+    /// Returns whether the leader of `view`, which is the next one, will be skipped.
+    pub fn is_turn_skipped(&self, view: u64) -> bool {
+        (self.get_turns()).is_some_and(|turns| {
+            turns.update(|monitor, now| monitor.find_skip_reason(view, now).is_some())
+        })
     }
 
-    /// Extends `view` for a chunk of `byte_count` bytes, if `sender` leads it. `None` is this producer.
-    /// A `byte_count` of 0 reports that the announced chunks have arrived.
-    pub fn record_transfer(
-        &self,
-        sender: Option<Name>,
-        (epoch, view): (u64, u64),
-        byte_count: u32,
-    ) {
+    /// Records that `producer`, or else this one, is about to execute a block for `view`.
+    pub fn record_build(&self, producer: Option<Name>, epoch: u64, view: u64) {
+        self.update_monitor(epoch, |monitor| monitor.record_build(producer, view));
+    }
+
+    /// Records that the complete block of `view` has arrived, so that its leader may fall silent.
+    pub fn record_block(&self, epoch: u64, view: u64) {
+        self.update_monitor(epoch, |monitor| monitor.record_block(view));
+    }
+
+    fn update_monitor(&self, epoch: u64, update: impl FnOnce(&mut TurnMonitor)) {
         let turns = self.state.lock().turns.clone();
         if let Some((_, turns)) = turns.filter(|(config, _)| config.epoch == epoch) {
-            turns.update(|monitor, now| monitor.record_transfer(sender, view, byte_count, now));
+            turns.update(|monitor, _| update(monitor));
         }
-    }
-
-    /// Runs `replay`. A view that has a proposal is extended meanwhile.
-    pub fn track_replay<T>(&self, replay: impl FnOnce() -> T) -> T {
-        let Some(turns) = self.get_turns() else {
-            return replay();
-        };
-        turns.update(|monitor, now| monitor.set_replaying(true, now));
-        turns.work_starts.notify_one();
-        let result = replay();
-        turns.update(|monitor, now| monitor.set_replaying(false, now));
-        result
     }
 
     fn get_turns(&self) -> Option<Turns> {
@@ -267,10 +268,14 @@ impl ConsensusStatus {
         self.state.lock().turns = turns;
     }
 
-    /// Returns whether the peer with `key` is active, or `None` if there is no such peer.
-    pub(crate) fn is_key_active(&self, key: &PublicKey) -> Option<bool> {
+    /// Returns the round trip within which a quorum has answered, or zero if none has.
+    pub(crate) fn get_quorum_round_trip(&self) -> Duration {
         let state = self.state.lock();
-        Some(self.is_recent(state.peers.get(key)?, state.tick))
+        let round_trips = (state.peers.values()).filter_map(|peer| peer.clock.get_round_trip());
+        let mut round_trips = Vec::from_iter(round_trips);
+        round_trips.sort_unstable();
+        round_trips.truncate(get_quorum(state.peers.len() + 1) - 1);
+        round_trips.pop().unwrap_or_default()
     }
 
     /// Records a peer's answer to a clock request. The other two times are of the monotonic clock.
@@ -313,34 +318,21 @@ impl ConsensusStatus {
             .set_correction(correction_us, own_offset_us, now_us);
     }
 
-    /// Returns [`are_offsets_split`] for the local clock and those of the answering peers.
-    pub(crate) fn are_clocks_split(&self) -> bool {
-        let now_us = (self.clock.read_monotonic_us)();
-        let own_offset_us = self.clock.local.now_us().wrapping_sub(now_us).cast_signed();
-        let state = self.state.lock();
-        let offsets_us = (state.peers.values()).filter_map(|peer| peer.clock.get_offset_us());
-        are_offsets_split(
-            offsets_us.chain([own_offset_us]).collect(),
-            state.peers.len() + 1,
-        )
-    }
-
-    fn is_recent(&self, peer: &Peer, current_tick: u64) -> bool {
-        peer.accepted_tick
-            .is_some_and(|tick| current_tick - tick <= self.active_ticks)
-    }
-
     pub(crate) fn set_gate_state(&self, gate: GateState) {
         self.state.lock().gate = gate;
     }
 
     /// Replaces the peer set, keeping the activity of the peers that remain.
-    pub(crate) fn set_peers(&self, peers: &[(PublicKey, Name)]) {
+    pub(crate) fn set_peers(&self, peers: &[(PublicKey, Name)], local_key: &PublicKey) {
         let mut state = self.state.lock();
         let mut previous = std::mem::take(&mut state.peers);
         for &(ref key, name) in peers {
+            let keys = peers.iter().map(|(other, _)| other).chain([local_key]);
+            let index = keys.filter(|other| *other < key).count();
             let new_peer = Peer {
                 name,
+                index,
+                connection: Connection::default(),
                 received_tick: None,
                 accepted_tick: None,
                 accepted_time_us: None,
@@ -349,9 +341,11 @@ impl ConsensusStatus {
                 clock: PeerClock::default(),
                 clock_reply_tick: 0,
             };
-            let peer = previous
-                .remove(key)
-                .map_or(new_peer, |peer| Peer { name, ..peer });
+            let peer = previous.remove(key).map_or(new_peer, |peer| Peer {
+                name,
+                index,
+                ..peer
+            });
             state.peers.insert(key.clone(), peer);
         }
     }
@@ -368,9 +362,42 @@ impl ConsensusStatus {
         peers.map(|(key, _)| key.clone()).collect()
     }
 
-    /// Records that the TCP connection to `key` works. Datagrams do not show that.
-    pub(crate) fn record_connection_activity(&self, key: &PublicKey) {
-        self.record_tick(key, |peer| &mut peer.received_tick);
+    /// Records bytes on the TCP `connection`.
+    pub(crate) fn record_connection_bytes(&self, connection: &Connection) {
+        let State {
+            peers, tick, turns, ..
+        } = &mut *self.state.lock();
+        if let Some(peer) = connection.get().and_then(|key| peers.get_mut(key)) {
+            (peer.connection, peer.received_tick) = (connection.clone(), Some(*tick));
+            self.record_bytes(peer, turns.as_ref().map(|(_, turns)| turns));
+        }
+    }
+
+    /// Records a datagram from `key`. It does not show that the TCP connection works.
+    pub(crate) fn record_datagram(&self, key: &PublicKey) {
+        let state = self.state.lock();
+        if let Some(peer) = state.peers.get(key) {
+            self.record_bytes(peer, state.turns.as_ref().map(|(_, turns)| turns));
+        }
+    }
+
+    fn record_bytes(&self, peer: &Peer, turns: Option<&Turns>) {
+        if let Some(turns) = turns
+            && self.peer_filter.is_reachable(peer.name.as_str())
+        {
+            turns.record_bytes(peer.index);
+        }
+    }
+
+    /// Records the end of `connection`, unless it was refused or has been replaced.
+    pub(crate) fn record_closed_connection(&self, connection: &Connection) {
+        let state = self.state.lock();
+        if let Some(peer) = connection.get().and_then(|key| state.peers.get(key))
+            && Arc::ptr_eq(&peer.connection, connection)
+            && let Some((_, turns)) = &state.turns
+        {
+            turns.update(|monitor, _| monitor.liveness.record_closed_connection(peer.index));
+        }
     }
 
     /// Records a handshake with `key` that took `duration`. The new connection's silence counts from one

@@ -58,7 +58,8 @@ impl Committer {
         match commit {
             Commit::Candidate(block) => {
                 let start_time = self.feedback.timers.get_uptime();
-                self.history.store_candidate(&block)?;
+                (self.state_store.get_disk_operations())
+                    .track_operation(|| self.history.store_candidate(&block))?;
                 self.ledger.send(LedgerMessage::CandidateStored(block.id()));
                 let elapsed = self.feedback.timers.get_uptime() - start_time;
                 let (slot, byte_count) = (block.header.slot, get_encoded_length(&block));
@@ -76,7 +77,8 @@ impl Committer {
 
     fn commit_final(&self, blocks: Vec<(FinalBlock, ChainState)>) -> Result<(), LocalFault> {
         let (blocks, states): (Vec<_>, Vec<_>) = blocks.into_iter().unzip();
-        self.history.append_final(&blocks)?;
+        (self.state_store.get_disk_operations())
+            .track_operation(|| self.history.append_final(&blocks))?;
         for (final_block, state) in blocks.iter().zip(states) {
             self.publish_final(final_block, state);
             let backlog = compute_checkpoint_backlog(&self.state_store);

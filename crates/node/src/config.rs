@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use meterchain_api::ApiConfig;
 use meterchain_archive::ArchiveConfig;
-use meterchain_consensus::Timeouts;
 use meterchain_mempool::{AdmissionConfig, MempoolConfig};
 use meterchain_network::{NetworkConfig, NetworkLimits, SnapshotPolicy};
 use meterchain_platform::PeerFilter;
@@ -36,9 +35,9 @@ pub struct NodeConfig {
     pub producer: Option<ProducerConfig>,
     /// The connections for block relay and catch-up.
     pub relay: RelayConfig,
-    /// The timeouts of the consensus engine.
-    #[serde(default)]
-    pub timeouts: Timeouts,
+    /// Ignored. Every file that release 0.4.0 wrote has this section.
+    #[serde(default, skip_serializing)]
+    pub timeouts: serde::de::IgnoredAny,
     /// The limits of the HTTP API.
     #[serde(default)]
     pub api: ApiConfig,
@@ -136,7 +135,7 @@ impl NodeConfig {
             worker_threads: None,
             fault_controls_file: None,
             producer: None,
-            timeouts: Timeouts::default(),
+            timeouts: serde::de::IgnoredAny,
             api: ApiConfig::default(),
             mempool: MempoolConfig::default(),
             admission: AdmissionConfig::default(),

@@ -32,9 +32,10 @@ impl NodeConfig {
             ("api", Some(render_with_defaults(&self.api)?)),
             ("mempool", Some(render_with_defaults(&self.mempool)?)),
             ("admission", Some(render_with_defaults(&self.admission)?)),
-            ("timeouts", Some(render_with_defaults(&self.timeouts)?)),
         ];
-        let mut skipped: Vec<_> = sections.iter().map(|(name, _)| *name).collect();
+        let mut skipped: Vec<_> = (sections.iter().map(|(name, _)| *name))
+            .chain(["timeouts"])
+            .collect();
         skipped.extend(
             self.fault_controls_file
                 .is_none()
@@ -105,6 +106,7 @@ mod tests {
             relay = { listen_address = "127.0.0.1:2", seeds = ["localhost:5"] }
             api = { cors_origins = ["*"] }
             storage = { retention_bytes = 7 }
+            timeouts = { leader_ms = 850 }
             "#,
         )
         .unwrap();

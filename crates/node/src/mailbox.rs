@@ -2,6 +2,7 @@
 
 use meterchain_consensus::{Application, Event, ViewContext};
 use meterchain_network::BranchConflict;
+use meterchain_platform::DiskOperations;
 use meterchain_storage::snapshot::StagedSnapshot;
 use meterchain_types::{Certificate, Hash, LocalFault, Name};
 use tokio::sync::{mpsc, oneshot};
@@ -74,6 +75,7 @@ pub(crate) struct LedgerMailbox {
     local: mpsc::UnboundedSender<LedgerMessage>,
     peer: mpsc::Sender<LedgerMessage>,
     views: ViewTracker,
+    disk_operations: DiskOperations,
 }
 
 pub(crate) struct LedgerMessages {
@@ -97,7 +99,7 @@ impl LedgerMessages {
 }
 
 impl LedgerMailbox {
-    pub fn new() -> (Self, LedgerMessages) {
+    pub fn new(disk_operations: DiskOperations) -> (Self, LedgerMessages) {
         let (local, local_receiver) = mpsc::unbounded_channel();
         let (peer, peer_receiver) = mpsc::channel(PEER_QUEUE_LENGTH);
         let views = ViewTracker::default();
@@ -106,6 +108,7 @@ impl LedgerMailbox {
                 local,
                 peer,
                 views: views.clone(),
+                disk_operations,
             },
             LedgerMessages {
                 local: local_receiver,
@@ -156,6 +159,10 @@ impl Application for LedgerMailbox {
 
     fn is_epoch_boundary(&self, block_id: Hash) -> oneshot::Receiver<bool> {
         self.send_query(block_id, QueryKind::IsEpochBoundary)
+    }
+
+    fn get_disk_operation(&self) -> Option<u64> {
+        self.disk_operations.get_progress()
     }
 
     fn report(&self, event: Event) {

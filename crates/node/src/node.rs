@@ -127,7 +127,8 @@ impl Node {
         let consensus_config = self.create_consensus_config();
         let network_config = self.create_network_config();
         let min_free_bytes = compute_required_free_bytes(&self.config);
-        let (mailbox, messages) = LedgerMailbox::new();
+        let (mailbox, messages) =
+            LedgerMailbox::new(self.resources.state_store.get_disk_operations());
         let mut wiring = Wiring {
             context: &context,
             tasks: TaskSet::new(&context),
@@ -182,7 +183,6 @@ impl Node {
             peer_addresses: producer.peers.clone(),
             peer_filter: self.resources.peer_filter.clone(),
             clocks: self.resources.clocks.clone(),
-            timeouts: self.config.timeouts,
         })
     }
 

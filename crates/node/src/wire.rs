@@ -6,10 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use meterchain_consensus::ViewContext;
 use meterchain_crypto::SecretKey;
-use meterchain_leader::capacity::{StorageBudget, VoterReport};
+use meterchain_leader::capacity::VoterReport;
 use meterchain_types::{
     BlockContext, BlockEntry, BlockHeader, Certificate, DecodeError, Hash, Name, Signature,
-    SignedHeader, TransactionId, Version, decode, encode, get_encoded_length,
+    SignedHeader, Version, decode, encode, get_encoded_length,
 };
 
 /// Encodes `message` behind the wire format's version tag.
@@ -78,44 +78,20 @@ pub enum BlockMessage {
     Fragment(Fragment),
 }
 
-/// Paces and repairs a stream. It affects no verdict.
-///
-/// A node of release 0.2.0 drops the last four kinds, and is paced by the first three.
+/// Paces and repairs a stream. It affects no verdict. The other indexes up to 7 are reserved.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum FlowMessage {
-    /// Precedes a stream, and is answered at once.
-    Probe,
-    /// Gives the leader the round-trip time, and what the voter's disk can take.
-    ProbeReply(StorageBudget),
-    /// The progress of a voter that has not been asked for reports.
-    Replayed {
-        /// How many chunks it has replayed, or [`Self::WHOLE_BLOCK`].
-        chunk_count: u32,
-    },
     /// Asks for chunks that later ones have overtaken.
     Repair {
         /// The missing chunks.
         indexes: Vec<u32>,
-    },
-    /// Precedes a stream, and asks for a report at once and as the voter replays.
-    ReportRequest,
+    } = 3,
+    /// Shows that the leader starts to execute, and asks for a report at once and as the voter replays.
+    ReportRequest = 4,
     /// The voter's progress and capacity.
-    Report(VoterReport),
-    /// Answers a request for reports. A voter of release 0.3.0 drops fragments, and does not send it.
-    AcceptsFragments,
-    /// Precedes a chunk with large receipts, behind which the leader's beacons wait on a thin link.
-    /// A voter of release 0.3.0 drops it.
-    LargeChunk {
-        /// The chunk's index.
-        index: u32,
-        /// The size of its entries, and of the large receipts that were sent since the last announcement.
-        byte_count: u32,
-    },
-}
-
-impl FlowMessage {
-    /// The `chunk_count` that acknowledges the sealed block.
-    pub const WHOLE_BLOCK: u32 = u32::MAX;
+    Report(VoterReport) = 5,
 }
 
 /// A range of an encoded block.
@@ -317,7 +293,7 @@ impl ChunkSigner {
     }
 }
 
-/// A message on the mesh's transaction channel.
+/// A message on the mesh's transaction channel. Index 2 is reserved.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub enum ForwardMessage {
     /// Transactions for the leader of `round`.
@@ -334,6 +310,4 @@ pub enum ForwardMessage {
         /// How many transactions the recipient may forward in this round in total.
         limit: u64,
     },
-    /// Only release 0.2.0 sends this, and it is ignored.
-    Omitted(Vec<TransactionId>),
 }

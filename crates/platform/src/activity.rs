@@ -48,6 +48,32 @@ impl Activity {
     }
 }
 
+/// The blocking operations of any threads on one disk. Clones share the counts.
+#[derive(Clone, Default)]
+pub struct DiskOperations(Arc<OperationCounts>);
+
+#[derive(Default)]
+struct OperationCounts {
+    started: AtomicU64,
+    finished: AtomicU64,
+}
+
+impl DiskOperations {
+    /// Runs `operation` as one of these.
+    pub fn track_operation<T>(&self, operation: impl FnOnce() -> T) -> T {
+        self.0.started.fetch_add(1, Relaxed);
+        let result = operation();
+        self.0.finished.fetch_add(1, Relaxed);
+        result
+    }
+
+    /// Returns the number of finished operations, or `None` while none is pending.
+    pub fn get_progress(&self) -> Option<u64> {
+        let finished_count = self.0.finished.load(Relaxed);
+        (self.0.started.load(Relaxed) > finished_count).then_some(finished_count)
+    }
+}
+
 /// Records progress of the activity that the calling thread is tracking, if any. Work that can take
 /// seconds calls it after each unit, so that it is not reported as stalled.
 pub fn report_progress() {

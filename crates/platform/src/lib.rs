@@ -14,7 +14,7 @@ mod thread_priority;
 mod work_clock;
 mod worker_pool;
 
-pub use activity::{Activity, report_progress};
+pub use activity::{Activity, DiskOperations, report_progress};
 pub use boot_clock::read_boot_time;
 pub use cache_hint::{prefetch_address, prefetch_value};
 pub use clock::{Clocks, CpuClock, SystemClock, WallClock};
@@ -23,8 +23,5 @@ pub use observer::{NodeEvent, ObserverGuard, SignedVote, emit_event, observe_eve
 pub use peer_filter::{AllowAllPeers, PeerFilter};
 pub use process::{ProcessUsage, has_large_address_space, make_process_expendable};
 pub use thread_priority::lower_thread_priority;
-pub use work_clock::{
-    DelayKind, DiskPolicy, measure_wait, observe_delays, replace_disk_policy, report_delay,
-    wait_for_disk,
-};
+pub use work_clock::{DiskPolicy, measure_wait, replace_disk_policy, wait_for_disk};
 pub use worker_pool::{Job, WorkerPool};

@@ -3,7 +3,7 @@
 //! Wall time would blame a transaction for the scheduler of the operating system, and CPU time
 //! would hide its disk reads.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 
 use crate::{CpuClock, SystemClock};
 
@@ -12,22 +12,10 @@ const MAX_EXTRAPOLATED_NS: u64 = 200_000;
 /// Limits the preemption that extrapolated intervals can hide from a later long one.
 const SYNCHRONIZATION_INTERVAL_NS: u64 = 2_000_000;
 
-/// Why a thread's work takes long.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DelayKind {
-    /// A wait starts, which usually ends within milliseconds.
-    DiskWait,
-    /// A run has already taken long.
-    LongRun,
-}
-
-type Observer = Box<dyn Fn(DelayKind)>;
-
 thread_local! {
     static CLOCK: Cell<WorkClock> = const { Cell::new(WorkClock::ZERO) };
     static WAITED_NS: Cell<u64> = const { Cell::new(0) };
     static DISK_POLICY: Cell<DiskPolicy> = const { Cell::new(DiskPolicy::Wait) };
-    static DISK_OBSERVER: RefCell<Option<Observer>> = const { RefCell::new(None) };
 }
 
 #[derive(Clone, Copy)]
@@ -76,15 +64,9 @@ pub(crate) fn read_waited_ns() -> u64 {
     WAITED_NS.get()
 }
 
-/// Tells the observer of [`observe_delays`] that the calling thread is delayed.
-pub fn report_delay(kind: DelayKind) {
-    DISK_OBSERVER.with_borrow(|observer| observer.iter().for_each(|observe| observe(kind)));
-}
-
 /// Calls `wait`, which blocks on the disk or on another thread, and counts its duration in
 /// [`CpuClock::work_ns`].
 pub fn measure_wait<T>(wait: impl FnOnce() -> T) -> T {
-    report_delay(DelayKind::DiskWait);
     let start_ns = SystemClock.monotonic_ns();
     let result = wait();
     WAITED_NS.set(WAITED_NS.get() + SystemClock.monotonic_ns().saturating_sub(start_ns));
@@ -105,14 +87,6 @@ pub enum DiskPolicy {
 /// Sets the calling thread's policy and returns the previous one.
 pub fn replace_disk_policy(policy: DiskPolicy) -> DiskPolicy {
     DISK_POLICY.replace(policy)
-}
-
-/// Runs `work`, and calls `observer` for each [`report_delay`] on the calling thread.
-pub fn observe_delays<T>(observer: impl Fn(DelayKind) + 'static, work: impl FnOnce() -> T) -> T {
-    let outer = DISK_OBSERVER.replace(Some(Box::new(observer)));
-    let result = work();
-    DISK_OBSERVER.set(outer);
-    result
 }
 
 /// Calls `read` within [`measure_wait`], or returns `None` if the [`DiskPolicy`] forbids waiting.

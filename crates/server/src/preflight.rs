@@ -37,7 +37,6 @@ pub fn check_key_is_private(owner: Name, public_key: &PublicKey) -> anyhow::Resu
 /// Checks that a node may start with `config` and `genesis`, and returns its producer key, if any.
 pub fn check_config(config: &NodeConfig, genesis: &Genesis) -> anyhow::Result<Option<PublicKey>> {
     check_addresses(config)?;
-    config.timeouts.validate()?;
     meterchain_api::check_tls_files(&config.api)?;
     meterchain_api::check_cors_origins(&config.api.cors_origins)?;
     ensure!(

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};
-use meterchain_consensus::{Channel, ConsensusConfig, Timeouts, mesh};
+use meterchain_consensus::{Channel, ConsensusConfig, mesh};
 use meterchain_testkit::{derive_producer_keys, parse_name};
 use meterchain_transport::NetworkKeys;
 use meterchain_types::{EpochConfig, Hash};
@@ -53,7 +53,6 @@ fn is_connection_established(
                 peer_addresses,
                 peer_filter: machine.clone(),
                 clocks: machine.get_clocks(),
-                timeouts: Timeouts::default(),
             };
             let process = context.child("process").with_attribute("index", index);
             let started = mesh::start(

@@ -86,6 +86,7 @@ pub struct Pager {
     queue: Mutex<VecDeque<Weak<Page>>>,
     leases: Mutex<Vec<Weak<SegmentIds>>>,
     read_count: AtomicU64,
+    disk_operations: meterchain_platform::DiskOperations,
 }
 
 impl Pager {
@@ -98,6 +99,7 @@ impl Pager {
             queue: Mutex::default(),
             leases: Mutex::default(),
             read_count: AtomicU64::new(0),
+            disk_operations: Default::default(),
         })
     }
 
@@ -109,6 +111,11 @@ impl Pager {
     /// Returns the number of pages read from the store so far.
     pub fn get_read_count(&self) -> u64 {
         self.read_count.load(Relaxed)
+    }
+
+    /// Returns the operations among which the reads that wait for the disk count.
+    pub fn get_disk_operations(&self) -> meterchain_platform::DiskOperations {
+        self.disk_operations.clone()
     }
 
     /// Keeps the segments from `oldest_segments` on, which must not have been deleted.
@@ -137,7 +144,7 @@ impl Pager {
         let read_page = || {
             record_disk_wait();
             self.read_count.fetch_add(1, Relaxed);
-            self.reader.read_page(location)
+            (self.disk_operations).track_operation(|| self.reader.read_page(location))
         };
         meterchain_platform::wait_for_disk(read_page).unwrap_or_else(|| {
             let message = "the page is on disk, and the thread's disk policy forbids waiting";

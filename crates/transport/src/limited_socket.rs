@@ -20,6 +20,8 @@ const MIN_WAIT: Duration = Duration::from_millis(2);
 
 /// The bytes of a TCP segment on an ordinary network.
 const SEGMENT_BYTES: usize = 1_448;
+/// The connections of a limited link take turns after this many bytes.
+const BURST_BYTES: usize = 3 * SEGMENT_BYTES;
 
 fn get_send_delay() -> Duration {
     Duration::from_millis(SEND_DELAY_MS.load(Ordering::Relaxed))
@@ -54,6 +56,18 @@ pub fn limit_connection<S, R>((sink, stream): (S, R)) -> (LimitedSink<S>, Limite
 impl<S: Sink> Sink for LimitedSink<S> {
     async fn send(&mut self, bytes: impl Into<IoBufs> + Send) -> Result<(), Error> {
         let bytes = bytes.into();
+        if UPLINK_LIMIT.reserve(0).is_none() {
+            return self.send_burst(bytes).await;
+        }
+        for burst in bytes.coalesce().as_ref().chunks(BURST_BYTES) {
+            self.send_burst(burst.to_vec().into()).await?;
+        }
+        Ok(())
+    }
+}
+
+impl<S: Sink> LimitedSink<S> {
+    async fn send_burst(&mut self, bytes: IoBufs) -> Result<(), Error> {
         let link_time = UPLINK_LIMIT.reserve(bytes.remaining()).unwrap_or_default();
         // A retransmission takes a round trip, and holds up the bytes behind it.
         let is_lost = draw_loss(bytes.remaining().div_ceil(SEGMENT_BYTES));

@@ -70,23 +70,30 @@ pub const MAX_LATE_BUILD_TIME: Duration = scale_slot(440);
 /// A leader whose clock is behind seals after this long.
 pub const MAX_BUILD_TIME: Duration = SLOT.saturating_add(EARLY_VOTE_TIME);
 
-/// The time between a leader's beacons.
-pub const BEACON_INTERVAL: Duration = scale_slot(50);
-/// The age that a beacon may reach, besides what distance and load explain.
-pub const BEACON_AGE_MARGIN: Duration = scale_slot(140);
-/// A vote is late if it arrives this long after the notarization, or sooner on a local network. It
-/// exceeds a round trip between regions.
+/// A producer refuses a block for whose time it would have to wait longer than this.
+pub const MAX_CLOCK_WAIT: Duration = scale_slot(2_000);
+/// A leader that has not begun its block after this long is skipped. A slow network adds to it.
+pub const BUILD_START_TIMEOUT: Duration = scale_slot(700);
+
+/// The time between a producer's status messages, and the unit in which it counts timeouts.
+pub const STATUS_INTERVAL: Duration = scale_slot(200);
+/// A producer is silent once no byte of it has arrived for this long.
+pub const SILENCE_TIMEOUT: Duration = scale_slot(1_000);
+/// A producer's process or link may pause for this long without appearing silent.
+pub const MAX_PRODUCER_PAUSE: Duration = scale_slot(600);
+/// A producer declines its turns while one disk operation has lasted for this long.
+pub const DISK_TIMEOUT: Duration = scale_slot(2_000);
+/// A producer repeats its votes at this interval while a view lasts longer than that.
+pub const RETRANSMISSION_INTERVAL: Duration = scale_slot(1_000);
+/// The only limit on a view whose producers are at work. No block needs it on the minimum hardware.
+pub const VIEW_TIMEOUT: Duration = scale_slot(40_000);
+
+/// A vote is late if it arrives this long after the notarization, plus two round trips to a quorum.
+pub const LOCAL_LATE_VOTE_DELAY: Duration = scale_slot(160);
+/// The limit of that sum. It exceeds a round trip between regions.
 pub const LATE_VOTE_DELAY: Duration = scale_slot(400);
-/// A view that is nullified later than this leaves the next leader too little of the slot.
+/// A view that is nullified or late by more than this leaves the next leader too little of the slot.
 pub const COSTLY_VIEW_DURATION: Duration = SLOT.saturating_sub(LATE_VOTE_DELAY);
-/// The default time from entering a view until the vote to skip it, if there is no proposal.
-pub const LEADER_TIMEOUT: Duration = scale_slot(1_700);
-/// The same if the proposal is not certified.
-pub const CERTIFICATION_TIMEOUT: Duration = scale_slot(3_000);
-/// A view lasts at least this long after its leader's request for more time, and after a late replay.
-pub const EXTENSION_TIME: Duration = scale_slot(2_000);
-/// The extended views between two final blocks last at most this long, so no node becomes stale.
-pub const MAX_EXTENDED_VIEW_TIME: Duration = scale_slot(8_000);
 
 /// Returns whether the sum of `parts` is at most `whole`.
 const fn is_sum_within(mut parts: &[Duration], whole: Duration) -> bool {
@@ -118,19 +125,37 @@ const _: () = {
         &[MAX_LATE_BUILD_TIME, STORE_TIME, MIN_BUILD_TIME],
         SLOT
     ));
-    // A leader that declines is not penalized, and one lost beacon does not end a view.
+    // A leader that declines is not penalized.
     assert!(is_sum_within(
         &[PARENT_TIMEOUT, LATE_VOTE_DELAY],
         COSTLY_VIEW_DURATION
     ));
-    assert!(is_sum_within(&[BEACON_INTERVAL; 2], BEACON_AGE_MARGIN));
-    // The engine's timeouts cover the slowest block that these limits allow.
     assert!(is_sum_within(
-        &[MAX_BUILD_TIME, STEP_TIME, LATE_VOTE_DELAY],
-        LEADER_TIMEOUT
+        &[PARENT_TIMEOUT, STATUS_INTERVAL],
+        BUILD_START_TIMEOUT
     ));
+    assert!(is_sum_within(&[MAX_PRODUCER_PAUSE], BUILD_START_TIMEOUT));
+    // The next leader still fills the slot of one that has not begun.
+    assert!(is_sum_within(&[BUILD_START_TIMEOUT, MIN_BUILD_TIME], SLOT));
+    // A pause can start just before a status is due, and a tick can follow the last byte at once.
     assert!(is_sum_within(
-        &[LEADER_TIMEOUT, MAX_TRANSIT_GROWTH, MAX_LAG, STORE_TIME],
-        CERTIFICATION_TIMEOUT
+        &[MAX_PRODUCER_PAUSE, STATUS_INTERVAL, STATUS_INTERVAL],
+        SILENCE_TIMEOUT
+    ));
+    // A leader that stops at its seal leaves at most three slots between two blocks.
+    assert!(is_sum_within(
+        &[SLOT, SILENCE_TIMEOUT, MAX_LATE_BUILD_TIME, STORE_TIME],
+        scale_slot(3_000)
+    ));
+    // One whose disk hangs at its seal leaves at most five.
+    assert!(is_sum_within(
+        &[
+            SLOT,
+            DISK_TIMEOUT,
+            STATUS_INTERVAL,
+            MAX_LATE_BUILD_TIME,
+            STORE_TIME
+        ],
+        scale_slot(5_000)
     ));
 };

@@ -1,6 +1,7 @@
 //! Lends a mesh channel to one epoch's engine. Each message starts with its epoch, because the
 //! engine treats a message of another epoch as misbehaviour.
 
+use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -12,6 +13,9 @@ use commonware_runtime::{Error, IoBufs};
 use tokio::sync::{Mutex, OwnedMutexGuard, mpsc};
 
 use crate::mesh::{ChannelSender, MeshReceiver};
+
+/// A view causes two votes and two certificates.
+const REPEATED_BROADCAST_COUNT: usize = 2;
 
 /// A mesh channel that outlives epochs.
 pub struct EngineChannel {
@@ -35,6 +39,7 @@ impl EngineChannel {
             EpochSender {
                 prefix,
                 sender: self.sender.clone(),
+                latest_broadcasts: Arc::default(),
             },
             EpochReceiver {
                 prefix,
@@ -50,6 +55,17 @@ impl EngineChannel {
 pub struct EpochSender {
     prefix: [u8; 8],
     sender: ChannelSender,
+    latest_broadcasts: Arc<parking_lot::Mutex<VecDeque<IoBufs>>>,
+}
+
+impl EpochSender {
+    /// Sends the latest messages to all peers again.
+    pub(crate) fn repeat_broadcasts(&self) {
+        let keys = self.sender.filter_recipients(&Recipients::All);
+        for message in self.latest_broadcasts.lock().iter() {
+            self.sender.send_to_keys(keys.clone(), message.clone());
+        }
+    }
 }
 
 impl LimitedSender for EpochSender {
@@ -62,6 +78,7 @@ impl LimitedSender for EpochSender {
     ) -> Result<FilteredSender<'_>, SystemTime> {
         Ok(FilteredSender {
             keys: self.sender.filter_recipients(&recipients),
+            is_broadcast: matches!(recipients, Recipients::All),
             channel: self,
         })
     }
@@ -70,6 +87,7 @@ impl LimitedSender for EpochSender {
 pub struct FilteredSender<'a> {
     channel: &'a EpochSender,
     keys: Vec<PublicKey>,
+    is_broadcast: bool,
 }
 
 impl CheckedSender for FilteredSender<'_> {
@@ -82,6 +100,13 @@ impl CheckedSender for FilteredSender<'_> {
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
         let mut message = message.into();
         message.prepend(self.channel.prefix.to_vec().into());
+        if self.is_broadcast {
+            let mut messages = self.channel.latest_broadcasts.lock();
+            messages.push_back(message.clone());
+            if messages.len() > REPEATED_BROADCAST_COUNT {
+                messages.pop_front();
+            }
+        }
         self.channel.sender.send_to_keys(self.keys, message);
         Unreliable::new(Feedback::Ok)
     }

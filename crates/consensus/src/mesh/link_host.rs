@@ -37,6 +37,10 @@ impl LinkHost for MeshLinkHost {
         }
     }
 
+    fn record_shard(&self, peer: &PublicKey) {
+        self.status.record_datagram(peer);
+    }
+
     fn get_round_trip(&self, peer: &PublicKey) -> Option<Duration> {
         self.status.get_key_round_trip(peer)
     }

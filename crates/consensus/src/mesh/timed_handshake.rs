@@ -11,6 +11,7 @@ use rand::CryptoRng;
 
 use super::dial_schedule::Refusals;
 use super::key_proof::{CheckingReceiver, KeyCheck, ProvingSender};
+use super::watched_stream::{Connection, WatchedStream};
 use crate::ConsensusStatus;
 
 #[derive(Clone)]
@@ -22,13 +23,27 @@ pub(super) struct TimedHandshake<U> {
     pub key_check: KeyCheck,
 }
 
+impl<U> TimedHandshake<U> {
+    fn watch_stream<I>(&self, inner: I) -> (WatchedStream<I>, Connection) {
+        let (connection, status) = (Connection::default(), self.status.clone());
+        (
+            WatchedStream {
+                inner,
+                connection: connection.clone(),
+                status,
+            },
+            connection,
+        )
+    }
+}
+
 impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for TimedHandshake<U> {
     const MAX_SIZE: u32 = U::MAX_SIZE;
 
     type PublicKey = PublicKey;
     type Error = U::Error;
-    type Sender<I: Stream, O: Sink> = ProvingSender<U::Sender<I, O>>;
-    type Receiver<I: Stream, O: Sink> = CheckingReceiver<U::Receiver<I, O>>;
+    type Sender<I: Stream, O: Sink> = ProvingSender<U::Sender<WatchedStream<I>, O>>;
+    type Receiver<I: Stream, O: Sink> = CheckingReceiver<U::Receiver<WatchedStream<I>, O>>;
 
     fn public_key(&self) -> PublicKey {
         self.inner.public_key()
@@ -45,12 +60,15 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for TimedHandshake<U> {
         sink: O,
     ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), U::Error> {
         let start_time = context.current();
+        let (stream, connection) = self.watch_stream(stream);
         let dialing = (self.inner).dial(context, namespace, max_bytes, peer.clone(), stream, sink);
         let result = dialing.await;
         let now = (self.read_clock)();
         let duration = now.duration_since(start_time).unwrap_or_default();
         match result {
-            Ok(_) => self.status.record_handshake(&peer, duration),
+            Ok(_) => {
+                (self.status).record_handshake(connection.get_or_init(|| peer.clone()), duration)
+            }
             Err(_) => self.refusals.record_refusal(peer.clone(), duration, now),
         }
         Ok(self.key_check.wrap_connection(peer, result?))
@@ -73,10 +91,14 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for TimedHandshake<U> {
         F: Future<Output = bool> + Send,
     {
         let start_time = context.current();
+        let (stream, connection) = self.watch_stream(stream);
         let listening = (self.inner).listen(context, namespace, max_bytes, bouncer, stream, sink);
         let (peer, sender, receiver) = listening.await?;
         let duration = (self.read_clock)().duration_since(start_time);
-        (self.status).record_handshake(&peer, duration.unwrap_or_default());
+        (self.status).record_handshake(
+            connection.get_or_init(|| peer.clone()),
+            duration.unwrap_or_default(),
+        );
         let (sender, receiver) = self
             .key_check
             .wrap_connection(peer.clone(), (sender, receiver));

@@ -6,16 +6,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use meterchain_types::timing::{CERTIFICATION_TIMEOUT, LEADER_TIMEOUT};
+use meterchain_types::timing::SLOT;
 
-/// Assumed until enough leaders have been observed.
-const INITIAL_BEACON_AGE: Duration = Duration::from_millis(100);
 /// Each consecutive failed turn doubles the rotations until the next attempt, up to this many.
-const MAX_BACKOFF_ROTATIONS: u64 = 8;
-/// A late voter still gets one turn in this many rotations, whoever has made its votes late.
-const GUARANTEED_TURN_ROTATIONS: u64 = 16;
-/// The view timeout of a slow network doubles up to this.
-const MAX_VIEW_TIMEOUT: Duration = Duration::from_secs(12);
+const MAX_BACKOFF_ROTATIONS: u64 = 32;
 
 /// Why a producer's turn made no block.
 #[derive(
@@ -23,26 +17,26 @@ const MAX_VIEW_TIMEOUT: Duration = Duration::from_secs(12);
 )]
 #[strum(serialize_all = "snake_case")]
 pub enum SkipReason {
-    /// It had sent nothing for `skip_ms`.
+    /// It was silent when its turn began.
     Unreachable,
     /// Its votes for more than `f` blocks of the last rotation were late or missing.
     LateVotes,
-    /// It is waiting out the backoff after a turn that failed late, took seconds or made too small a block.
+    /// It is waiting out the backoff after a turn that failed late, took long or made too small a block.
     FailedTurns,
-    /// Its beacons stopped or were delayed during the turn.
+    /// It did not begin its block in time, or fell silent before the block had arrived.
     Silent,
-    /// Other producers had stopped waiting for it.
+    /// No quorum was left for its block.
     PeerVotes,
-    /// It declined, or its block was invalid.
+    /// It declined, or its block was invalid or too early.
     Declined,
-    /// One of the engine's timeouts ended the view.
+    /// The view reached its timeout.
     Timeout,
 }
 
 /// One producer, as this one sees it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ProducerReport {
-    /// Why its next turn will be skipped, unless that is its guaranteed one.
+    /// Why its next turn will be skipped.
     pub skip_reason: Option<SkipReason>,
     /// The blocks of the last rotation for which its vote was late or missing.
     pub late_vote_count: usize,
@@ -52,10 +46,8 @@ pub struct ProducerReport {
 struct Record {
     /// The views of the last rotation in which its vote was late.
     late_views: VecDeque<u64>,
-    /// The highest age of its beacons in its last turn.
-    beacon_age: Option<Duration>,
-    /// The time that its next turn needs, if the engine's timeouts have been too short for it.
-    view_timeout: Option<Duration>,
+    /// How long its last turn lasted, until it ended or this producer gave it up.
+    duration: Duration,
     failure_count: u32,
     /// Its turns before this view are skipped.
     retry_view: u64,
@@ -64,6 +56,7 @@ struct Record {
 pub(super) struct Reputation {
     records: Vec<Record>,
     fault_bound: usize,
+    usual_duration: Duration,
 }
 
 impl Reputation {
@@ -71,6 +64,7 @@ impl Reputation {
         Self {
             records: vec![Record::default(); producer_count],
             fault_bound,
+            usual_duration: SLOT,
         }
     }
 
@@ -89,88 +83,42 @@ impl Reputation {
         }
     }
 
-    pub fn record_beacon_age(&mut self, leader: usize, age: Duration) {
-        self.records[leader].beacon_age = Some(age);
-    }
-
     pub fn record_success(&mut self, leader: usize) {
         let record = &mut self.records[leader];
         (record.failure_count, record.retry_view) = (0, 0);
     }
 
-    pub fn record_failure(&mut self, leader: usize, view: u64) {
+    /// Records that the turn of `leader` in `view` failed, and cost `delay`. The backoff grows with each
+    /// slot of that, so that `f` leaders that prolong their views take only a small part of the time.
+    pub fn record_failure(&mut self, leader: usize, view: u64, delay: Duration) {
         let rotation_length = self.get_rotation_length();
         let record = &mut self.records[leader];
         record.failure_count += 1;
-        let rotation_count = 2_u64
-            .saturating_pow(record.failure_count)
-            .min(MAX_BACKOFF_ROTATIONS);
-        record.retry_view = view + rotation_count * rotation_length;
+        let backoff = (2_u64.saturating_pow(record.failure_count)).min(MAX_BACKOFF_ROTATIONS);
+        let slot_count = delay.div_duration_f64(SLOT) as u64;
+        record.retry_view =
+            view + backoff.max(slot_count * u64::from(record.failure_count)) * rotation_length;
     }
 
-    /// Skips the turns of `leader` for `rotation_count` rotations after `view`, which it has prolonged.
-    pub fn record_delay(&mut self, leader: usize, view: u64, rotation_count: u64) {
-        let retry_view = view + rotation_count * self.get_rotation_length();
-        let record = &mut self.records[leader];
-        record.retry_view = record.retry_view.max(retry_view);
+    pub fn record_duration(&mut self, leader: usize, duration: Duration) {
+        self.records[leader].duration = duration;
+        let mut durations = Vec::from_iter(self.records.iter().map(|record| record.duration));
+        durations.sort_unstable();
+        self.usual_duration = durations[durations.len() - 1 - self.fault_bound].max(SLOT);
     }
 
-    /// Returns the highest beacon age of any leader but the worst `f`.
-    pub fn get_typical_beacon_age(&self) -> Duration {
-        let mut ages: Vec<_> = self
-            .records
-            .iter()
-            .filter_map(|record| record.beacon_age)
-            .collect();
-        ages.sort_unstable();
-        let typical_age = ages.iter().rev().nth(self.fault_bound);
-        typical_age.copied().unwrap_or(INITIAL_BEACON_AGE)
+    /// Returns the longest last turn of any leader but the worst `f`, and at least a slot.
+    pub fn get_usual_duration(&self) -> Duration {
+        self.usual_duration
     }
 
-    /// Records that the turn of `leader` timed out, so that it needs twice the time.
-    pub fn record_timeout(&mut self, leader: usize) {
-        let timeout = (self.get_view_timeout().unwrap_or_default()).max(CERTIFICATION_TIMEOUT);
-        self.records[leader].view_timeout = Some(MAX_VIEW_TIMEOUT.min(2 * timeout));
-    }
-
-    /// Records that the block of `leader` was certified after `duration`. That never raises the view
-    /// timeout.
-    pub fn record_view_duration(&mut self, leader: usize, duration: Duration) {
-        self.records[leader].view_timeout = (self.get_view_timeout())
-            .filter(|_| duration > LEADER_TIMEOUT)
-            .map(|timeout| timeout.min(2 * duration));
-    }
-
-    /// Returns the highest view timeout of any leader but the worst `f`, or `None` if the engine's
-    /// timeouts suffice.
-    pub fn get_view_timeout(&self) -> Option<Duration> {
-        let timeouts = self.records.iter().filter_map(|record| record.view_timeout);
-        let mut timeouts = Vec::from_iter(timeouts);
-        timeouts.sort_unstable();
-        timeouts.into_iter().nth_back(self.fault_bound)
-    }
-
-    pub fn is_late_voter(&self, index: usize) -> bool {
+    fn is_late_voter(&self, index: usize) -> bool {
         self.records[index].late_views.len() > self.fault_bound
     }
 
     pub fn is_prompt(&self, index: usize) -> bool {
         let record = &self.records[index];
         record.late_views.is_empty() && record.failure_count == 0
-    }
-
-    /// Returns why `view` is skipped without waiting for its `leader`.
-    pub fn get_skip_reason(
-        &self,
-        leader: usize,
-        view: u64,
-        is_reachable: impl Fn(usize) -> bool,
-    ) -> Option<SkipReason> {
-        let rotation = view / self.get_rotation_length();
-        // The offset keeps the guaranteed turns of different producers in different rotations.
-        let is_guaranteed = (rotation + leader as u64).is_multiple_of(GUARANTEED_TURN_ROTATIONS);
-        self.judge_producer(leader, view, is_reachable)
-            .filter(|_| !is_guaranteed)
     }
 
     pub fn create_report(
@@ -181,15 +129,15 @@ impl Reputation {
     ) -> ProducerReport {
         ProducerReport {
             skip_reason: match is_reachable(index) {
-                true => self.judge_producer(index, view, is_reachable),
+                true => self.find_skip_reason(index, view, is_reachable),
                 false => Some(SkipReason::Unreachable),
             },
             late_vote_count: self.records[index].late_views.len(),
         }
     }
 
-    /// At most `f` reachable producers are skipped, the worst first. The engine skips the others.
-    fn judge_producer(
+    /// Returns why the producer `index` loses a turn in `view`. At most `f` reachable ones do, the worst first.
+    pub fn find_skip_reason(
         &self,
         index: usize,
         view: u64,
@@ -213,38 +161,5 @@ impl Reputation {
             find_reason(other).is_some() && get_severity(other) > get_severity(index)
         });
         find_reason(index).filter(|_| worse_producers.count() < self.fault_bound)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_timeouts_of_more_than_f_leaders_raise_the_view_timeout() {
-        let mut reputation = Reputation::new(7, 2);
-        (0..20).for_each(|index| reputation.record_timeout(index % 2));
-        (2..7).for_each(|leader| reputation.record_view_duration(leader, MAX_VIEW_TIMEOUT));
-        assert_eq!(reputation.get_view_timeout(), None);
-        let timeouts_s = [2, 3, 4, 5, 6, 0, 1, 2, 3, 4].map(|leader| {
-            reputation.record_timeout(leader);
-            reputation.get_view_timeout().unwrap().as_secs()
-        });
-        assert_eq!(timeouts_s, [3, 3, 3, 6, 6, 6, 12, 12, 12, 12]);
-    }
-
-    #[test]
-    fn view_timeout_follows_shorter_views_whatever_f_leaders_do() {
-        let mut reputation = Reputation::new(7, 2);
-        (0..21).for_each(|index| reputation.record_timeout(index % 7));
-        for (duration_ms, expected_ms) in [(2_000, Some(4_000)), (500, None)] {
-            let duration = Duration::from_millis(duration_ms);
-            (0..2).for_each(|leader| reputation.record_timeout(leader));
-            (2..7).for_each(|leader| reputation.record_view_duration(leader, duration));
-            assert_eq!(
-                reputation.get_view_timeout(),
-                expected_ms.map(Duration::from_millis)
-            );
-        }
     }
 }

@@ -1,20 +1,23 @@
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use meterchain_platform::DelayKind;
+use meterchain_types::timing::{MAX_PRODUCER_PAUSE, STATUS_INTERVAL, VIEW_TIMEOUT};
 use meterchain_types::{EpochConfig, Producer, Version};
 
-use super::{SkipReason, TurnMonitor};
+use super::liveness::StallDetector;
+use super::{Availability, SkipReason, TurnMonitor};
 
 const PRODUCER_COUNT: usize = 21;
 const OWN_INDEX: usize = 20;
+const VIEW_TIMEOUT_MS: u128 = VIEW_TIMEOUT.as_millis();
 
 /// Producer 20 of epoch 0, in which producer `view mod 21` leads.
 struct Fixture {
     monitor: TurnMonitor,
     now: SystemTime,
     view: u64,
+    /// The producers that send no bytes.
+    silent_indexes: Vec<usize>,
 }
 
 fn create_zeroed<T: borsh::BorshDeserialize>() -> T {
@@ -37,12 +40,13 @@ impl Fixture {
             producers: (0..PRODUCER_COUNT).map(create_producer).collect(),
             parameters: create_zeroed(),
         };
-        let monitor = TurnMonitor::new(Arc::new(epoch), OWN_INDEX);
         let mut fixture = Self {
-            monitor,
+            monitor: TurnMonitor::new(Arc::new(epoch), OWN_INDEX),
             now: SystemTime::UNIX_EPOCH,
             view: 0,
+            silent_indexes: Vec::new(),
         };
+        fixture.set_availability(0..OWN_INDEX, Availability::Ready);
         fixture.monitor.enter_view(0, fixture.now);
         (0..42).for_each(|_| fixture.finalize_view(&[]));
         fixture
@@ -52,57 +56,58 @@ impl Fixture {
         self.view as usize % PRODUCER_COUNT
     }
 
-    fn send_beacons(&mut self, count: u32, interval_ms: u64) {
-        for index in 1..=count {
-            self.now += Duration::from_millis(interval_ms);
-            let elapsed = index * Duration::from_millis(25);
-            self.monitor
-                .record_beacon(self.get_leader(), self.view, elapsed, self.now);
+    fn set_availability(&mut self, indexes: std::ops::Range<usize>, availability: Availability) {
+        indexes.for_each(|index| (self.monitor.liveness).record_availability(index, availability));
+    }
+
+    fn advance_ticks(&mut self, tick_count: usize) {
+        for _ in 0..tick_count {
+            self.now += STATUS_INTERVAL;
+            self.monitor.advance_tick();
+            for index in (0..PRODUCER_COUNT).filter(|index| !self.silent_indexes.contains(index)) {
+                self.monitor.liveness.record_bytes(index);
+            }
         }
     }
 
     fn enter_next_view(&mut self) {
         self.view += 1;
         self.monitor.enter_view(self.view, self.now);
+        self.monitor.record_build(None, self.view);
     }
 
     /// Runs a view of 500 ms in which all but `late_voters` vote in time.
     fn finalize_view(&mut self, late_voters: &[usize]) {
-        self.send_beacons(20, 25);
+        self.advance_ticks(5);
         for index in (0..PRODUCER_COUNT).filter(|index| !late_voters.contains(index)) {
-            self.monitor
-                .record_notarize_vote(index, self.view, self.now);
+            (self.monitor).record_notarize_vote(index, self.view, self.now);
         }
         self.monitor.record_notarization(self.view, self.now);
         self.monitor.record_finalization();
         self.enter_next_view();
     }
 
-    /// Returns the milliseconds until the view ends early, and the reason, if the probe that comes
-    /// first is answered at once.
-    fn get_expiry(&mut self) -> Option<(u128, SkipReason)> {
-        let mut expiry = self.monitor.get_expiry()?;
-        if expiry.reason.is_none() {
-            self.answer_probe(expiry.time, 0..14, 0);
-            expiry = self.monitor.get_expiry()?;
-        }
-        let delay = expiry.time.duration_since(self.now).unwrap_or_default();
-        Some((delay.as_millis(), expiry.reason?))
-    }
-
-    fn answer_probe(&mut self, time: SystemTime, peers: Range<usize>, round_trip_ms: u64) {
-        self.monitor.start_probe(time);
-        for peer in peers {
-            (self.monitor).record_reply(peer, time, time + Duration::from_millis(round_trip_ms));
+    /// Returns the milliseconds until the view is given up, and the reason.
+    fn wait_for_expiry(&mut self) -> (u128, SkipReason) {
+        let start_time = self.now;
+        loop {
+            if let Some(reason) = self.monitor.find_expiry() {
+                return (
+                    self.now.duration_since(start_time).unwrap().as_millis(),
+                    reason,
+                );
+            }
+            self.advance_ticks(1);
         }
     }
 
-    fn wait_and_nullify(&mut self) {
-        let (delay_ms, reason) = self.get_expiry().unwrap();
-        self.now += Duration::from_millis(delay_ms as u64);
-        self.monitor.expire(reason);
-        self.monitor.record_nullification(self.view, self.now);
+    /// Returns the milliseconds that the view took.
+    fn nullify_view(&mut self) -> u128 {
+        let (duration_ms, _) = self.wait_for_expiry();
+        assert!(self.monitor.poll_expiry(self.now));
+        self.monitor.record_nullification(self.view);
         self.enter_next_view();
+        duration_ms
     }
 
     /// Returns how many turns each producer gets in `rotation_count` rotations.
@@ -114,7 +119,7 @@ impl Fixture {
         let mut turn_counts = vec![0; PRODUCER_COUNT];
         for _ in 0..rotation_count * PRODUCER_COUNT {
             if self.monitor.is_skipped(self.view) {
-                self.wait_and_nullify();
+                assert_eq!(self.nullify_view(), 0);
             } else {
                 turn_counts[self.get_leader()] += 1;
                 self.finalize_view(&late_voters(self.get_leader()));
@@ -125,51 +130,155 @@ impl Fixture {
 }
 
 #[test]
-fn view_ends_when_beacons_stop_or_fall_behind_but_not_after_the_proposal() {
+fn leader_that_sends_bytes_keeps_its_view_until_the_timeout() {
     let mut fixture = Fixture::new();
-    assert_eq!(fixture.get_expiry(), Some((120, SkipReason::Silent)));
-    fixture.send_beacons(10, 25);
-    assert_eq!(fixture.get_expiry(), Some((120, SkipReason::Silent)));
-    fixture.monitor.record_proposal(fixture.view, fixture.now);
-    assert_eq!(fixture.get_expiry(), None);
-
-    fixture.enter_next_view();
-    fixture.send_beacons(4, 55);
-    assert_eq!(fixture.get_expiry(), Some((0, SkipReason::Silent)));
+    fixture.silent_indexes = Vec::from_iter(0..7);
+    fixture.advance_ticks(MAX_PRODUCER_PAUSE.div_duration_f64(STATUS_INTERVAL) as usize + 1);
+    assert_eq!(fixture.monitor.find_expiry(), None);
+    fixture.silent_indexes.remove(0);
+    fixture.advance_ticks(1);
+    assert_eq!(
+        fixture.wait_for_expiry(),
+        (VIEW_TIMEOUT_MS - 500, SkipReason::Timeout)
+    );
 }
 
 #[test]
-fn silent_leader_gets_the_time_that_a_fresh_round_trip_to_a_quorum_explains() {
-    let mut fixture = Fixture::new();
-    let probe_time = fixture.monitor.get_expiry().unwrap().time;
-    fixture.answer_probe(probe_time, 1..14, 2);
-    assert_eq!(fixture.monitor.get_expiry(), None);
-    for (peer, round_trip_ms) in [(14, 160), (15, 5_000)] {
-        let time = probe_time + Duration::from_millis(round_trip_ms);
-        fixture.monitor.record_reply(peer, probe_time, time);
-        assert_eq!(fixture.get_expiry(), Some((390, SkipReason::Silent)));
+fn silent_leader_loses_its_view_unless_its_vote_and_block_have_arrived() {
+    for (has_proposal, has_block, expected) in [
+        (false, false, (500, SkipReason::Silent)),
+        (true, false, (500, SkipReason::Silent)),
+        (false, true, (500, SkipReason::Silent)),
+        (true, true, (VIEW_TIMEOUT_MS, SkipReason::Timeout)),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.silent_indexes = vec![0];
+        if has_proposal {
+            fixture.monitor.record_proposal(fixture.view);
+        }
+        if has_block {
+            fixture.monitor.record_block(fixture.view);
+        }
+        assert_eq!(fixture.wait_for_expiry(), expected);
     }
 }
 
 #[test]
-fn at_most_f_views_end_early_between_two_finalizations() {
+fn consecutive_silent_leaders_cost_one_timeout_and_a_closed_connection_none() {
     let mut fixture = Fixture::new();
-    (0..6).for_each(|_| fixture.wait_and_nullify());
-    assert_eq!(fixture.get_expiry(), None);
-    fixture.finalize_view(&[]);
-    fixture.wait_and_nullify();
-    // Seven leaders have now reached the limit of 120 ms, so it is typical.
-    assert_eq!(fixture.get_expiry(), Some((310, SkipReason::Silent)));
+    fixture.silent_indexes = Vec::from_iter(0..6);
+    assert_eq!(
+        [(); 6].map(|()| fixture.nullify_view()),
+        [500, 0, 0, 0, 0, 0]
+    );
+    fixture.monitor.liveness.record_closed_connection(6);
+    assert_eq!(fixture.wait_for_expiry(), (0, SkipReason::Unreachable));
 }
 
 #[test]
-fn seven_nullify_votes_end_a_view_and_six_do_not() {
+fn leader_of_release_0_4_may_be_silent_between_its_heartbeats() {
     let mut fixture = Fixture::new();
-    fixture.monitor.record_proposal(fixture.view, fixture.now);
-    (1..7).for_each(|index| fixture.monitor.record_nullify_vote(index, fixture.view));
-    assert_eq!(fixture.get_expiry(), None);
+    fixture.monitor.liveness.record_closed_connection(0);
+    fixture.monitor.liveness.record_bytes(0);
+    fixture.silent_indexes = vec![0];
+    assert_eq!(fixture.wait_for_expiry(), (900, SkipReason::Silent));
+}
+
+#[test]
+fn pause_of_this_producer_ends_no_view_and_costs_the_leader_no_turn() {
+    let mut fixture = Fixture::new();
+    fixture.now += Duration::from_secs(60);
+    fixture.monitor.advance_tick();
+    assert_eq!(fixture.monitor.find_expiry(), None);
+    fixture.finalize_view(&[]);
+    assert_eq!(fixture.count_turns(2, |_| Vec::new()), [2; PRODUCER_COUNT]);
+}
+
+#[test]
+fn leader_declines_by_its_status_or_its_vote() {
+    for (availability, expected_ms) in
+        [(Availability::NotVoting, 0), (Availability::Stalled, 1_000)]
+    {
+        let mut fixture = Fixture::new();
+        fixture.set_availability(0..1, availability);
+        assert_eq!(
+            fixture.wait_for_expiry(),
+            (expected_ms, SkipReason::Declined)
+        );
+    }
+    let mut fixture = Fixture::new();
+    fixture.monitor.record_nullify_vote(0, fixture.view);
+    assert_eq!(fixture.wait_for_expiry(), (0, SkipReason::Declined));
+}
+
+#[test]
+fn leader_is_skipped_for_a_late_start_only_before_it_has_announced_its_block() {
+    for (producer, round_trip_ms, expected) in [
+        ("other", 0, (400, SkipReason::Silent)),
+        ("other", 220, (600, SkipReason::Silent)),
+        ("producer", 0, (VIEW_TIMEOUT_MS, SkipReason::Timeout)),
+    ] {
+        let mut fixture = Fixture::new();
+        (fixture.monitor).set_quorum_round_trip(Duration::from_millis(round_trip_ms));
+        (fixture.monitor).record_build(producer.parse().ok(), fixture.view + 1);
+        fixture.monitor.enter_view(fixture.view + 1, fixture.now);
+        assert_eq!(fixture.wait_for_expiry(), expected);
+    }
+}
+
+#[test]
+fn view_ends_once_no_quorum_is_left_unless_it_is_notarized() {
+    let mut fixture = Fixture::new();
+    fixture.silent_indexes = Vec::from_iter(1..6);
+    fixture.advance_ticks(5);
+    fixture.set_availability(6..8, Availability::NotVoting);
+    assert_eq!(fixture.monitor.find_expiry(), None);
     fixture.monitor.record_nullify_vote(7, fixture.view);
-    assert_eq!(fixture.get_expiry(), Some((0, SkipReason::PeerVotes)));
+    assert_eq!(fixture.monitor.find_expiry(), Some(SkipReason::PeerVotes));
+    fixture.set_availability(6..7, Availability::Ready);
+    assert_eq!(fixture.monitor.find_expiry(), None);
+    fixture.monitor.liveness.record_closed_connection(6);
+    assert_eq!(fixture.monitor.find_expiry(), Some(SkipReason::PeerVotes));
+    fixture.monitor.record_block(fixture.view);
+    fixture
+        .monitor
+        .record_notarization(fixture.view, fixture.now);
+    assert_eq!(fixture.monitor.find_expiry(), None);
+}
+
+#[test]
+fn views_of_a_chain_without_blocks_last_a_slot() {
+    let mut fixture = Fixture::new();
+    let durations_ms = [(); 23].map(|()| {
+        fixture.monitor.record_verdict(fixture.view, false);
+        fixture.nullify_view()
+    });
+    assert_eq!(durations_ms[19..], [0, 0, 500, 500]);
+}
+
+#[test]
+fn only_more_than_f_leaders_raise_the_timeouts() {
+    let mut fixture = Fixture::new();
+    let durations_ms = [(); 8].map(|()| fixture.nullify_view());
+    assert_eq!(durations_ms[6..], [VIEW_TIMEOUT_MS, 2 * VIEW_TIMEOUT_MS]);
+    fixture.set_availability(8..9, Availability::Stalled);
+    assert_eq!(fixture.nullify_view(), 2 * VIEW_TIMEOUT_MS);
+    (0..21).for_each(|_| fixture.finalize_view(&[]));
+    assert_eq!(fixture.wait_for_expiry().1, SkipReason::Timeout);
+    assert_eq!(fixture.monitor.get_view().unwrap().1, VIEW_TIMEOUT);
+}
+
+#[test]
+fn late_vote_for_its_own_parent_does_not_skip_a_leader() {
+    for (first_late_view, expected) in [(0, Some(SkipReason::LateVotes)), (1, None)] {
+        let mut fixture = Fixture::new();
+        (0..first_late_view).for_each(|_| fixture.finalize_view(&[]));
+        (first_late_view..7).for_each(|_| fixture.finalize_view(&[8]));
+        (fixture.monitor).record_notarization(fixture.view, fixture.now);
+        fixture.advance_ticks(3);
+        fixture.enter_next_view();
+        assert_eq!(fixture.monitor.find_expiry(), expected);
+    }
 }
 
 #[test]
@@ -182,23 +291,23 @@ fn six_leaders_that_withhold_their_blocks_from_a_producer_take_no_turn_from_it()
 }
 
 #[test]
-fn late_voter_keeps_one_turn_in_16_and_gets_all_back_when_it_recovers() {
-    let mut fixture = Fixture::new();
-    fixture.count_turns(1, |_| vec![3]);
-    assert_eq!(fixture.count_turns(32, |_| vec![3])[2..5], [32, 2, 32]);
+fn at_most_f_late_voters_lose_their_turns_and_get_them_back_when_they_recover() {
+    let (mut fixture, late_voters) = (Fixture::new(), |_| Vec::from_iter(3..10));
+    fixture.count_turns(1, late_voters);
+    assert_eq!(
+        fixture.count_turns(32, late_voters)[2..11],
+        [32, 32, 0, 0, 0, 0, 0, 0, 32]
+    );
     fixture.count_turns(1, |_| Vec::new());
-    assert_eq!(fixture.count_turns(4, |_| Vec::new())[3], 4);
+    assert_eq!(fixture.count_turns(4, |_| Vec::new()), [4; PRODUCER_COUNT]);
 }
 
 #[test]
 fn turn_that_fails_late_is_retried_after_two_rotations() {
     let mut fixture = Fixture::new();
-    fixture.send_beacons(19, 25);
-    fixture.wait_and_nullify();
-    assert_eq!(
-        fixture.monitor.create_report(0).skip_reason,
-        Some(SkipReason::FailedTurns)
-    );
+    fixture.silent_indexes = vec![0];
+    fixture.nullify_view();
+    fixture.silent_indexes.clear();
     assert_eq!(fixture.count_turns(1, |_| Vec::new())[0], 0);
     assert_eq!(fixture.count_turns(3, |_| Vec::new())[0], 3);
 }
@@ -220,219 +329,22 @@ fn producer_declines_one_turn_after_a_small_block_and_three_after_the_next() {
 }
 
 #[test]
-fn only_the_leader_extends_a_view_without_a_proposal_and_only_up_to_the_limit() {
+fn leader_that_prolongs_its_view_loses_a_turn_for_each_slot_and_more_if_it_repeats_that() {
     let mut fixture = Fixture::new();
-    let (entry_time, view) = (fixture.now, fixture.view);
-    let get_time = |time_ms| entry_time + Duration::from_millis(time_ms);
-    for (sender, time_ms, expected_ms) in [(1, 400, 850), (0, 400, 1_400), (0, 3_900, 4_000)] {
-        (fixture.monitor).record_extension(sender, view, get_time(time_ms));
-        let (expiry, deadline) =
-            (fixture.monitor).extend_timeouts(get_time(850), get_time(time_ms));
-        assert_eq!(
-            (expiry.is_none(), deadline),
-            (sender == 0, get_time(expected_ms))
-        );
+    for expected_rotation_count in [8, 16] {
+        fixture.advance_ticks(40);
+        fixture.finalize_view(&[]);
+        let turn_counts = fixture.count_turns(expected_rotation_count - 1, |_| Vec::new());
+        assert_eq!(turn_counts[..2], [0, expected_rotation_count - 1]);
+        (1..PRODUCER_COUNT).for_each(|_| fixture.finalize_view(&[]));
+        assert!(!fixture.monitor.is_skipped(fixture.view));
     }
 }
 
 #[test]
-fn recent_request_of_the_leader_extends_a_view_that_starts_after_it() {
-    for (sender, age_ms, expected_ms) in [(1, 100, Some(900)), (2, 100, None), (1, 1_000, None)] {
-        let mut fixture = Fixture::new();
-        (fixture.monitor).record_extension(sender, fixture.view + 1, fixture.now);
-        fixture.now += Duration::from_millis(age_ms);
-        fixture.monitor.enter_view(fixture.view + 1, fixture.now);
-        let (expiry, deadline) = fixture.monitor.extend_timeouts(fixture.now, fixture.now);
-        let remaining_ms = deadline.duration_since(fixture.now).unwrap().as_millis();
-        assert_eq!(expiry.is_none().then_some(remaining_ms), expected_ms);
-    }
-}
-
-#[test]
-fn long_run_requests_an_extension_at_once() {
-    for (kind, expected_count) in [(DelayKind::DiskWait, 0), (DelayKind::LongRun, 1)] {
-        let Fixture {
-            mut monitor,
-            now,
-            view,
-        } = Fixture::new();
-        monitor.record_disk_wait(view, kind, now);
-        assert_eq!(monitor.poll_extension(now).unwrap().len(), expected_count);
-    }
-}
-
-#[test]
-fn announced_chunks_extend_a_view_by_their_size_and_cost_no_turn_if_they_arrive_early() {
-    let mut fixture = Fixture::new();
-    let (leader, other) = ("producer".parse().ok(), "other".parse().ok());
-    for (sender, byte_count, expected_ms) in [
-        (other, 50_000, 850),
-        (leader, 50_000, 1_800),
-        (leader, 50_000, 2_600),
-        (leader, u32::MAX, 4_000),
-    ] {
-        let get_time = |time_ms| fixture.now + Duration::from_millis(time_ms);
-        (fixture.monitor).record_transfer(sender, fixture.view, byte_count, fixture.now);
-        let (_, deadline) = fixture.monitor.extend_timeouts(get_time(850), fixture.now);
-        assert_eq!(deadline, get_time(expected_ms));
-    }
-    fixture.finalize_view(&[]);
-    assert_eq!(fixture.count_turns(8, |_| Vec::new())[..2], [8, 8]);
-}
-
-/// Announces 243 KB, and returns after `delay_ms`.
-fn create_transfer_fixture(has_arrived: bool, delay_ms: u64) -> Fixture {
-    let mut fixture = Fixture::new();
-    let leader = "producer".parse().ok();
-    (fixture.monitor).record_transfer(leader, fixture.view, 243_000, fixture.now);
-    fixture.now += Duration::from_millis(delay_ms);
-    if has_arrived {
-        (fixture.monitor).record_transfer(leader, fixture.view, 0, fixture.now);
-    }
-    fixture
-}
-
-#[test]
-fn arrival_of_the_announced_chunks_shortens_the_extension_by_their_speed() {
-    for (has_arrived, delay_ms, expected_ms) in
-        [(true, 20, 1_060), (true, 500, 2_500), (false, 20, 3_980)]
-    {
-        let mut fixture = create_transfer_fixture(has_arrived, delay_ms);
-        let (_, deadline) = fixture.monitor.extend_timeouts(fixture.now, fixture.now);
-        assert_eq!(deadline, fixture.now + Duration::from_millis(expected_ms));
-    }
-}
-
-#[test]
-fn prompt_beacon_after_the_announced_chunks_restores_the_age_limit() {
-    for (has_arrived, elapsed_ms, age_ms, has_request, expected) in [
-        (true, 25, 0, false, Some(SkipReason::Silent)),
-        (false, 25, 0, false, None),
-        (true, 15, 10, false, None),
-        (true, 25, 100, false, None),
-        (true, 25, 0, true, None),
-    ] {
-        let mut fixture = create_transfer_fixture(has_arrived, 20);
-        if has_request {
-            (fixture.monitor).record_extension(0, fixture.view, fixture.now);
-        }
-        fixture.now += Duration::from_millis(elapsed_ms + age_ms - 20);
-        let elapsed = Duration::from_millis(elapsed_ms);
-        (fixture.monitor).record_beacon(0, fixture.view, elapsed, fixture.now);
-        assert_eq!(fixture.get_expiry().map(|(_, reason)| reason), expected);
-    }
-}
-
-/// A player causes such requests with draws that reserve 100 million fuel and run for 4 ms.
-#[test]
-#[should_panic(expected = "known issue: a draw's request delays the skip of a failed leader")]
-fn known_issue_failed_leader_is_skipped_within_its_slot_after_a_request() {
-    let is_skipped = |has_request: bool| {
-        let mut fixture = Fixture::new();
-        if has_request {
-            (fixture.monitor).record_extension(0, fixture.view, fixture.now);
-        }
-        fixture.send_beacons(8, 25);
-        fixture
-            .get_expiry()
-            .is_some_and(|(delay_ms, _)| delay_ms < 300)
-    };
-    assert!(is_skipped(false));
-    assert!(
-        is_skipped(true),
-        "known issue: a draw's request delays the skip of a failed leader"
-    );
-}
-
-#[test]
-fn leader_that_extends_its_view_loses_a_turn_for_each_slot() {
-    let mut fixture = Fixture::new();
-    fixture.now += Duration::from_millis(4_000);
-    (fixture.monitor).record_extension(0, fixture.view, fixture.now);
-    fixture.finalize_view(&[]);
-    assert_eq!(fixture.count_turns(8, |_| Vec::new())[..2], [4, 8]);
-}
-
-#[test]
-fn only_a_late_replay_of_a_proposal_outweighs_the_peers_votes() {
-    for (has_proposal, end_ms, expected_ms) in [
-        (true, 600, 0),
-        (false, 3_000, 0),
-        (true, 2_000, 3_000),
-        (true, 3_500, 4_000),
-    ] {
-        let Fixture {
-            mut monitor,
-            now,
-            view,
-        } = Fixture::new();
-        let get_time = |time_ms| now + Duration::from_millis(time_ms);
-        monitor.set_replaying(true, now);
-        if has_proposal {
-            monitor.record_proposal(view, get_time(500));
-        }
-        (0..7).for_each(|signer| monitor.record_nullify_vote(signer, view));
-        for is_replaying in [true, false] {
-            let (expiry, _) = monitor.extend_timeouts(get_time(1_500), get_time(end_ms));
-            assert_eq!(
-                expiry.unwrap().time,
-                get_time(expected_ms),
-                "{is_replaying}"
-            );
-            monitor.set_replaying(false, get_time(end_ms));
-        }
-    }
-}
-
-#[test]
-fn late_replay_of_one_voter_extends_the_view_of_another() {
-    let (mut slow, mut fast) = (Fixture::new(), Fixture::new());
-    let (entry_time, view) = (slow.now, slow.view);
-    let get_time = |time_ms| entry_time + Duration::from_millis(time_ms);
-    slow.monitor.set_replaying(true, entry_time);
-    slow.monitor.record_proposal(view, get_time(500));
-    fast.monitor.record_proposal(view, get_time(500));
-    for (time_ms, expected_ms) in [(800, 1_500), (1_400, 2_400)] {
-        let now = get_time(time_ms);
-        for view in slow.monitor.poll_extension(now).unwrap() {
-            fast.monitor.record_extension(1, view, now);
-        }
-        let (_, deadline) = fast.monitor.extend_timeouts(get_time(1_500), now);
-        assert_eq!(deadline, get_time(expected_ms));
-    }
-}
-
-#[test]
-fn views_between_two_final_blocks_share_one_limit() {
-    let mut fixture = Fixture::new();
-    let start_time = fixture.now;
-    for (is_final, expected_ms) in [(false, 3_000), (false, 4_000), (true, 7_000)] {
-        if is_final {
-            fixture.monitor.record_finalization();
-        }
-        let (leader, deadline) = (fixture.get_leader(), fixture.now);
-        fixture.now += Duration::from_secs(2);
-        (fixture.monitor).record_extension(leader, fixture.view, fixture.now);
-        let (_, deadline) = fixture.monitor.extend_timeouts(deadline, fixture.now);
-        assert_eq!(deadline, start_time + Duration::from_millis(expected_ms));
-        fixture.enter_next_view();
-    }
-}
-
-/// A producer of release 0.3.0 votes to nullify at the configured timeout.
-#[test]
-fn raised_view_timeout_ends_once_the_view_cannot_become_final() {
-    let mut fixture = Fixture::new();
-    for _ in 0..7 {
-        fixture.now += Duration::from_millis(1_500);
-        fixture.monitor.record_timeout();
-        (fixture.monitor).record_nullification(fixture.view, fixture.now);
-        fixture.enter_next_view();
-    }
-    (10..16).for_each(|index| fixture.monitor.set_reachable(index, false));
-    let (_, deadline) = fixture.monitor.extend_timeouts(fixture.now, fixture.now);
-    assert_eq!(deadline, fixture.now + Duration::from_secs(3));
-    fixture.monitor.record_nullify_vote(16, fixture.view);
-    let (_, deadline) = fixture.monitor.extend_timeouts(fixture.now, fixture.now);
-    assert_eq!(deadline, fixture.now);
+fn only_one_operation_that_lasts_for_the_disk_timeout_is_a_stall() {
+    let mut detector = StallDetector::default();
+    assert!(!(0..100).any(|tick| detector.poll_stall(Some(tick / 10))));
+    assert!(detector.poll_stall(Some(9)));
+    assert!(!(0..100).any(|_| detector.poll_stall(None)));
 }

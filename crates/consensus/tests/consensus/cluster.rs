@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use meterchain_consensus::{
     Application, ChainStatus, Consensus, ConsensusConfig, ConsensusStatus, EpochStart, Event,
-    SteadyContext, Timeouts, ViewContext, authorize_voting,
+    SteadyContext, ViewContext, authorize_voting,
 };
 use meterchain_crypto::{ProducerKeys, verify_certificate};
-use meterchain_platform::{Clocks, PeerFilter, wait_for_disk};
+use meterchain_platform::{Clocks, PeerFilter};
 use meterchain_transport::NetworkKeys;
 use meterchain_types::{Certificate, EpochConfig, Hash, Name, Parameters, Producer, Version};
 use parking_lot::Mutex;
@@ -93,11 +93,9 @@ fn spawn_reply<T: Send + 'static>(
     receiver
 }
 
-/// Returns `value` after reads that together outlast the engine's timeouts.
-fn read_slow_disk<T>(value: T) -> T {
-    for _ in 0..9 {
-        wait_for_disk(|| std::thread::sleep(Duration::from_millis(200)));
-    }
+/// Returns `value` after several times the silence timeout.
+fn delay_value<T>(value: T) -> T {
+    std::thread::sleep(4 * meterchain_types::timing::SILENCE_TIMEOUT);
     value
 }
 
@@ -110,10 +108,9 @@ pub struct Record {
     pub is_isolated: bool,
     /// Whether the node starts before its survey of other nodes has ended.
     pub is_survey_pending: bool,
-    /// If set, each build is slow, and is reported there.
-    pub slow_build_status: Option<ConsensusStatus>,
-    /// The same for each replay.
-    pub slow_replay_status: Option<ConsensusStatus>,
+    /// Unless this is empty, each build is slow, and is announced to these producers.
+    pub slow_build_statuses: Vec<ConsensusStatus>,
+    pub has_slow_replays: bool,
 }
 
 #[derive(Clone)]
@@ -142,19 +139,21 @@ impl Application for TestApplication {
             Hash::of_value("block", &(context.epoch, context.view, context.parent_id));
         block_id.0[0] =
             u8::from(context.view >= BOUNDARY_VIEW && context.epoch + 1 < self.epochs.len() as u64);
-        match self.record.lock().slow_build_status.clone() {
-            Some(status) => spawn_reply(move || {
-                (status.track_build(context.view)).track_step(|| read_slow_disk(block_id))
-            }),
-            None => create_reply(block_id),
+        let statuses = self.record.lock().slow_build_statuses.clone();
+        for status in &statuses {
+            status.record_build(None, context.epoch, context.view);
+        }
+        match statuses.is_empty() {
+            true => create_reply(block_id),
+            false => spawn_reply(move || delay_value(block_id)),
         }
     }
 
     fn verify(&self, context: ViewContext, _block_id: Hash) -> oneshot::Receiver<bool> {
         assert!(context.parent_view == 0 || !is_boundary(&context.parent_id));
-        match self.record.lock().slow_replay_status.clone() {
-            Some(status) => spawn_reply(move || status.track_replay(|| read_slow_disk(true))),
-            None => create_reply(true),
+        match self.record.lock().has_slow_replays {
+            true => spawn_reply(|| delay_value(true)),
+            false => create_reply(true),
         }
     }
 
@@ -306,7 +305,6 @@ impl Cluster {
                 .collect(),
             peer_filter: Arc::new(application.clone()),
             clocks: Clocks::system(),
-            timeouts: Timeouts::default(),
         };
         let directory = self.directories[index].path().to_owned();
         let runner =

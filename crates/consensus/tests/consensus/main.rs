@@ -6,5 +6,5 @@ mod damaged_files;
 mod duplicate_key;
 mod engine;
 mod epoch_model;
-mod extensions;
 mod gate_model;
+mod slow_blocks;

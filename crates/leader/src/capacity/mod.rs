@@ -169,35 +169,6 @@ impl Capacity {
         }
     }
 
-    /// Derives the report of a voter that only acknowledges entries, as release 0.2.0 does. It had
-    /// replayed `entry_count` of them at `time`, which excludes a round trip.
-    pub fn record_acknowledgment(&mut self, name: Name, entry_count: u64, time: Uptime) {
-        let step = self.get_totals(self.count_steps(entry_count));
-        let convert = |time: Uptime| time.saturating_sub(self.request_time).as_micros() as u64;
-        let (time_us, arrival_us) = (convert(time), convert(self.get_send_time(&step, time)));
-        if let Some(Voter { report, .. }) = self.voters.get_mut(&name)
-            && entry_count > report.progress.replayed_count
-        {
-            let start_us = report.progress.time_us.max(arrival_us);
-            report.progress = StreamProgress {
-                time_us: time_us.max(start_us),
-                received_count: entry_count,
-                arrival_us,
-                replayed_count: entry_count,
-                busy_us: (report.progress.busy_us).saturating_add(time_us.saturating_sub(start_us)),
-                start_us,
-            };
-            self.record_delivery(name, entry_count, time);
-        }
-    }
-
-    /// Records what the disk of a voter that sends no reports can take.
-    pub fn record_storage(&mut self, name: Name, storage: StorageBudget) {
-        if let Some(voter) = self.voters.get_mut(&name) {
-            voter.report.storage = storage;
-        }
-    }
-
     /// Returns how long the next step may execute, if the seal is `time_until_seal` away.
     ///
     /// One long transaction can exceed it, and must not keep the slot's light ones out of the block.

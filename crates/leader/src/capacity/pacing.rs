@@ -23,8 +23,6 @@ const STALL_TIME: Duration = SLOT.saturating_mul(2);
 const PACED_BLOCK_COUNT: u64 = 64;
 /// The shortest round trip of this many turns is taken to include no queue.
 const ROUND_TRIP_COUNT: usize = 8;
-/// The blocks whose median size is the usual one.
-const SIZE_SAMPLE_COUNT: usize = 9;
 
 /// What outlives a stream, and decides whether and at which rate the next one starts.
 #[derive(Default)]
@@ -33,8 +31,6 @@ pub struct Pacing {
     remaining_block_count: u64,
     /// The quorum's round-trip times in this node's latest turns.
     round_trips: VecDeque<Duration>,
-    /// The encoded sizes of the latest blocks.
-    block_sizes: VecDeque<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -56,15 +52,6 @@ impl Pacing {
             byte_count,
             arrival_time,
         });
-        self.block_sizes.push_front(byte_count);
-        self.block_sizes.truncate(SIZE_SAMPLE_COUNT);
-    }
-
-    /// Returns the median encoded size of the latest blocks, or 0 before the first one.
-    pub fn compute_usual_block_bytes(&self) -> u64 {
-        let mut sizes = Vec::from_iter(self.block_sizes.iter().copied());
-        sizes.sort_unstable();
-        sizes.get(sizes.len() / 2).copied().unwrap_or(0)
     }
 
     pub(super) fn record_round_trip(&mut self, round_trip: Duration) {
@@ -164,17 +151,6 @@ impl LinkPace {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn usual_block_size_follows_only_a_majority_of_the_latest_blocks() {
-        let mut pacing = Pacing::default();
-        (0..20).for_each(|slot| pacing.record_block(slot, 1_000, Uptime::ZERO));
-        let sizes = [20, 21, 22, 23, 24].map(|slot| {
-            pacing.record_block(slot, 900_000, Uptime::ZERO);
-            pacing.compute_usual_block_bytes()
-        });
-        assert_eq!(sizes, [1_000, 1_000, 1_000, 1_000, 900_000]);
-    }
 
     #[test]
     fn only_the_blocks_after_a_stall_are_paced_unless_the_quorum_is_very_distant() {

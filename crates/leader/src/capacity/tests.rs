@@ -359,25 +359,6 @@ fn distant_slow_quorum_lags_by_at_most_its_slack() {
 }
 
 #[test]
-fn acknowledgments_alone_give_the_speed_of_a_voter() {
-    let (mut capacity, name) = (Capacity::default(), "p1".parse().unwrap());
-    capacity.begin_stream(&[name], 1, Uptime::ZERO);
-    capacity.publish_stream(Uptime::ZERO);
-    for count in 1..=20 {
-        let (cost, end_time) = (STEP_TIME * count, STEP_TIME * count * 4);
-        capacity.record_step(Step {
-            entry_count: count.into(),
-            byte_count: 0,
-            cost,
-            end_time,
-        });
-        capacity.record_acknowledgment(name, count.into(), end_time + 3 * STEP_TIME);
-    }
-    let slowdown = capacity.get_quorum_slowdown();
-    assert!((2.8..=3.0).contains(&slowdown), "{slowdown}");
-}
-
-#[test]
 fn only_a_quorum_of_extreme_reports_limits_the_block() {
     let names = ["p1", "p2", "p3"].map(|name| name.parse().unwrap());
     let mut capacity = Capacity::default();

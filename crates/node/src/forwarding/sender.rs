@@ -161,7 +161,6 @@ impl Forwarder {
                 round,
                 transactions,
             }) => self.inbox.push_batch(peer, round, transactions),
-            Ok(ForwardMessage::Omitted(_)) => {}
             Ok(ForwardMessage::Credit { round, limit }) => {
                 if matches!(self.target, Target::Leader { name, round: target_round, .. } if (name, target_round) == (peer, round))
                 {

@@ -1,4 +1,4 @@
-//! Tells a running replay that its block is not worth finishing.
+//! Tells a running replay or build that its block is not worth finishing.
 //!
 //! Fuel does not bound real time, so a leader can stream a block that takes minutes to replay. The
 //! ledger reads no message meanwhile, so its mailbox also records here what the messages say.
@@ -6,6 +6,7 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use meterchain_platform::CpuClock;
 use meterchain_types::Certificate;
@@ -28,12 +29,17 @@ struct Views {
     entered: Round,
     /// The latest rounds whose blocks a quorum has replayed.
     endorsed: BTreeSet<Round>,
+    /// The round of this node's latest build, and whether it is over.
+    build: Option<(Round, Arc<AtomicBool>)>,
 }
 
 impl ViewTracker {
     pub fn record_entry(&self, round: Round) {
         let mut views = self.0.lock();
         views.entered = views.entered.max(round);
+        if let Some((_, is_over)) = views.build.take_if(|(build_round, _)| *build_round < round) {
+            is_over.store(true, Ordering::Relaxed);
+        }
     }
 
     pub fn record_notarization(&self, round: Round) {
@@ -49,6 +55,14 @@ impl ViewTracker {
             let epoch = certificate.epoch;
             self.record_notarization(Round { epoch, view });
         }
+    }
+
+    /// Returns the cancellation check for this node's block of `round`, which no quorum can have yet.
+    pub(super) fn watch_build(&self, round: Round) -> Arc<dyn Fn() -> bool + Send + Sync> {
+        let mut views = self.0.lock();
+        let is_over = Arc::new(AtomicBool::new(round < views.entered));
+        views.build = Some((round, is_over.clone()));
+        Arc::new(move || is_over.load(Ordering::Relaxed))
     }
 
     /// Returns the cancellation check for a replay of the block of `round` that starts now.
@@ -76,6 +90,18 @@ impl ViewTracker {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn build_runs_until_its_view_is_over() {
+        let (tracker, create_round) = (ViewTracker::default(), |view| Round { epoch: 0, view });
+        let is_cancelled = tracker.watch_build(create_round(2));
+        let results = [1, 2, 3].map(|view| {
+            tracker.record_entry(create_round(view));
+            is_cancelled()
+        });
+        assert_eq!(results, [false, false, true]);
+        assert!(tracker.watch_build(create_round(2))());
+    }
 
     #[test]
     fn replay_runs_while_its_view_is_current_or_a_quorum_has_accepted_its_block() {

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meterchain_chain::{BlockError, BlockReplayer, Chain, ChainState, VerifiedEntries};
-use meterchain_consensus::{BuildTracker, Channel, Event, SkipReason};
+use meterchain_consensus::{Channel, Event, SkipReason};
 use meterchain_mempool::Mempool;
 use meterchain_network::{Network, NetworkStatus};
 use meterchain_platform::{Clocks, NodeEvent, emit_event, report_progress};
@@ -44,9 +44,9 @@ use crate::peers::Mesh;
 use crate::progress::Progress;
 use crate::recovery::RecoveredChain;
 use crate::signature_stage::VerifiedRange;
-use crate::stream::{ReplayedChunk, StreamEvent, StreamFeedback, StreamPublisher};
+use crate::stream::{StreamEvent, StreamFeedback, StreamPublisher};
 use crate::timer::{Timer, TimerSource, Uptime};
-use crate::wire::{BlockMessage, BlockPart, FlowMessage, Round, encode_message};
+use crate::wire::{BlockMessage, BlockPart, Round, encode_message};
 
 /// The wall clock can jump, so a long wait for it is divided into intervals of this length.
 const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -98,14 +98,6 @@ impl LedgerServices {
         }
     }
 
-    /// Runs `replay`, for which a producer extends the current view.
-    fn track_replay<T>(&self, replay: impl FnOnce() -> T) -> T {
-        match &self.mesh {
-            Some(mesh) => mesh.status.track_replay(replay),
-            None => replay(),
-        }
-    }
-
     fn create_header_reader(&self) -> impl HeaderReader {
         |height| self.history.read_header(height)
     }
@@ -124,7 +116,7 @@ pub(crate) struct Ledger {
     proposer: Proposer,
     block_sync: BlockSync,
     replays: Replays,
-    build: Option<(Build, BuildTracker)>,
+    build: Option<Build>,
     views: ViewTracker,
     /// The latest round whose leader has made this node compile.
     compilation_round: Round,
@@ -332,27 +324,34 @@ impl Ledger {
                     let (mesh, parent) = (self.services.mesh.as_ref())
                         .zip(self.fork_choice.get_state(&plan.view.parent_id))
                         .expect("only a producer with a valid parent starts a build");
-                    let mut build = Build::start(&self.services, mesh, parent, plan)?;
+                    if self.proposer.get_turn().is_none()
+                        && mesh.status.is_turn_skipped(plan.view.view)
+                    {
+                        self.proposer.skip_draft(&plan.view);
+                        self.build = None;
+                        continue;
+                    }
+                    let mut build = Build::start(&self.services, mesh, &self.views, parent, plan)?;
                     build.limit_pending_bytes(&self.fork_choice, &plan.view.parent_id);
-                    if let Some((draft, _)) = self.build.take() {
+                    if let Some(draft) = self.build.take() {
                         build.inherit_transactions(draft);
                     }
-                    self.build = Some((build, mesh.status.track_build(plan.view.view)));
+                    self.build = Some(build);
                 }
                 ProposerAction::Publish(plan) => {
                     debug!(view = plan.view.view, slot = plan.slot, "started a block");
-                    self.build.as_mut().expect(HAS_BUILD).0.publish();
+                    self.build.as_mut().expect(HAS_BUILD).publish();
                 }
                 ProposerAction::Step { seal_time } => {
-                    let (build, tracker) = self.build.as_mut().expect(HAS_BUILD);
-                    let time = tracker.track_step(|| build.execute_step(seal_time))?;
+                    let build = self.build.as_mut().expect(HAS_BUILD);
+                    let time = build.execute_step(seal_time)?;
                     let now = self.services.timers.get_uptime();
                     (self.proposer).finish_step(time, now, || build.is_behind());
                     break;
                 }
                 ProposerAction::Seal(reply) => {
-                    let (build, tracker) = self.build.take().expect(HAS_BUILD);
-                    let (block, state) = tracker.track_step(|| build.seal(&self.services))?;
+                    let build = self.build.take().expect(HAS_BUILD);
+                    let (block, state) = build.seal(&self.services)?;
                     let _ = reply.send(block.id());
                     self.request_compilation(Round::of_header(&block.header))?;
                     self.accept_block(block, state).await;
@@ -423,17 +422,11 @@ impl Ledger {
             let round = Round::of_header(header);
             let is_abandoned = self.views.watch_replay(round, &*self.services.clocks.cpu);
             let is_cancelled = || !task.is_required && is_abandoned();
-            self.services.track_replay(|| {
-                (self.replays).replay_block(&task.block, &task.parent, &is_cancelled)
-            })?
+            (self.replays).replay_block(&task.block, &task.parent, &is_cancelled)?
         };
         match result {
             ReplayResult::Valid(state) => {
-                let chunk = ReplayedChunk {
-                    chunk_count: FlowMessage::WHOLE_BLOCK,
-                    entry_count: task.block.entries.len(),
-                };
-                self.report_replay(Round::of_header(header), chunk);
+                self.report_replay(Round::of_header(header), task.block.entries.len());
                 self.accept_block(task.block, state).await;
             }
             ReplayResult::Invalid(error) => {
@@ -462,16 +455,17 @@ impl Ledger {
         };
         let is_cancelled = self.views.watch_replay(round, &*self.services.clocks.cpu);
         let start_time = self.services.timers.get_uptime();
-        let replay_chunk = || self.replays.replay_chunk(round, parent, &is_cancelled);
-        if let Some((chunk, billed_us)) = self.services.track_replay(replay_chunk)? {
+        if let Some((entry_count, billed_us)) =
+            (self.replays).replay_chunk(round, parent, &is_cancelled)?
+        {
             let elapsed = self.services.timers.get_uptime() - start_time;
             (self.services.feedback.capacity.lock().replay_rate).record_replay(elapsed, billed_us);
-            self.report_replay(round, chunk);
+            self.report_replay(round, entry_count);
         }
         Ok(true)
     }
 
-    fn report_replay(&self, round: Round, chunk: ReplayedChunk) {
+    fn report_replay(&self, round: Round, entry_count: usize) {
         if let Some(mesh) = &self.services.mesh
             && let Some(leader) = self
                 .fork_choice
@@ -479,7 +473,7 @@ impl Ledger {
                 .epoch
                 .get_leader(round.view)
         {
-            (self.services.feedback).record_replay(mesh, leader.name, round, chunk);
+            (self.services.feedback).record_replay(mesh, leader.name, round, entry_count);
         }
     }
 

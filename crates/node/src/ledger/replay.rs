@@ -8,7 +8,6 @@ use meterchain_types::{Block, Hash, LocalFault};
 
 use super::fork_choice::ForkChoice;
 use crate::progress::Progress;
-use crate::stream::ReplayedChunk;
 use crate::wire::{Round, StreamPosition};
 
 pub(super) enum ReplayResult {
@@ -23,7 +22,6 @@ pub(super) enum ReplayResult {
 struct StreamReplay {
     position: StreamPosition,
     entry_count: usize,
-    chunk_count: u32,
     /// The chunks that have not been replayed.
     backlog: VecDeque<VerifiedEntries>,
     replayer: Option<BlockReplayer>,
@@ -84,13 +82,11 @@ impl Replays {
         let stream = self.open.entry(position.round()).or_insert(StreamReplay {
             position,
             entry_count: 0,
-            chunk_count: 0,
             backlog: VecDeque::new(),
             replayer: None,
         });
         if stream.position == position && stream.entry_count == offset {
             stream.entry_count += entries.len();
-            stream.chunk_count += 1;
             stream.backlog.push_back(entries);
         }
     }
@@ -154,14 +150,14 @@ impl Replays {
             })
     }
 
-    /// Replays the next chunk of a ready stream, and returns it with the sum of its bills. A
+    /// Replays the next chunk of a ready stream, and returns the entries so far and its bills. A
     /// stream that fails or is cancelled is dropped.
     pub fn replay_chunk(
         &mut self,
         round: Round,
         parent: &ChainState,
         is_cancelled: &dyn Fn() -> bool,
-    ) -> Result<Option<(ReplayedChunk, u64)>, LocalFault> {
+    ) -> Result<Option<(usize, u64)>, LocalFault> {
         let Some(mut stream) = self.open.remove(&round) else {
             return Ok(None);
         };
@@ -177,12 +173,9 @@ impl Replays {
             Ok(Some(replayer)) => {
                 stream.replayer = Some(replayer);
                 let waiting_count: usize = stream.backlog.iter().map(|chunk| chunk.len()).sum();
-                let chunk = ReplayedChunk {
-                    chunk_count: stream.chunk_count - stream.backlog.len() as u32,
-                    entry_count: stream.entry_count - waiting_count,
-                };
+                let entry_count = stream.entry_count - waiting_count;
                 self.open.insert(round, stream);
-                Ok(Some((chunk, billed_us)))
+                Ok(Some((entry_count, billed_us)))
             }
             Ok(None) | Err(BlockError::Invalid(_)) => Ok(None),
             Err(BlockError::Fault(fault)) => Err(fault),
@@ -207,7 +200,7 @@ mod tests {
         transaction.max_cpu_us = 100_000;
         let (block, _) = chain.build_block(&[chain.sign_transaction(transaction)]);
         for is_streamed in [false, true] {
-            let (mailbox, messages) = LedgerMailbox::new();
+            let (mailbox, messages) = LedgerMailbox::new(Default::default());
             let mut replays = Replays::new(chain.chain.clone());
             if is_streamed {
                 let entries = chain

@@ -45,11 +45,6 @@ impl Assembly {
         &self.position
     }
 
-    /// Returns how many chunks [`Self::poll_event`] has returned.
-    pub fn get_chunk_count(&self) -> u32 {
-        self.next_index
-    }
-
     /// Returns the joined block. Its body has not been compared with its header.
     pub fn block(&self) -> Option<&Block> {
         self.block.as_ref()

@@ -1,8 +1,7 @@
 //! Carries the voters' reports and repair requests to the leader of a stream.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use meterchain_consensus::Channel;
@@ -36,24 +35,11 @@ struct OwnStream {
     round: Round,
     request_time: Uptime,
     chunks: Vec<SentChunk>,
-    reporting_voters: BTreeSet<Name>,
-    /// The voters that have accepted fragments for this stream, and for the previous one.
-    fragment_voters: [BTreeSet<Name>; 2],
-    /// The round-trip times of the voters that have answered a probe.
-    round_trips: BTreeMap<Name, Duration>,
 }
 
 struct SentChunk {
     message: Bytes,
-    /// The entries of the stream through this chunk.
-    entry_count: usize,
     repair_count: u8,
-}
-
-/// A voter's position in a stream after it has replayed a chunk.
-pub(crate) struct ReplayedChunk {
-    pub chunk_count: u32,
-    pub entry_count: usize,
 }
 
 impl StreamFeedback {
@@ -70,19 +56,13 @@ impl StreamFeedback {
     pub fn begin_stream(&self, mesh: &Mesh, round: Round, peers: &[Name]) {
         let mut stream = self.own_stream.lock();
         if stream.round != round {
-            let mut silent_peers = peers.to_vec();
-            silent_peers.retain(|peer| !stream.reporting_voters.contains(peer));
             *stream = OwnStream {
                 round,
                 request_time: self.timers.get_uptime(),
-                fragment_voters: [
-                    BTreeSet::new(),
-                    std::mem::take(&mut stream.fragment_voters[0]),
-                ],
-                ..OwnStream::default()
+                chunks: Vec::new(),
             };
+            mesh.status.record_build(None, round.epoch, round.view);
             send_flow_message(mesh, peers, round, FlowMessage::ReportRequest);
-            send_flow_message(mesh, &silent_peers, round, FlowMessage::Probe);
         }
         let mut voters = peers.to_vec();
         voters.retain(|peer| mesh.status.is_peer_active(peer));
@@ -110,21 +90,12 @@ impl StreamFeedback {
         }
     }
 
-    /// Returns whether all active ones among `peers` accept fragments.
-    pub(super) fn can_send_fragments(&self, mesh: &Mesh, peers: &[Name]) -> bool {
-        let [current, previous] = &self.own_stream.lock().fragment_voters;
-        peers.iter().all(|peer| {
-            current.contains(peer) || previous.contains(peer) || !mesh.status.is_peer_active(peer)
-        })
-    }
-
-    /// Keeps a chunk for repairs. The stream has `entry_count` entries after it.
-    pub(super) fn retain_chunk(&self, round: Round, message: Bytes, entry_count: usize) {
+    /// Keeps a chunk for repairs.
+    pub(super) fn retain_chunk(&self, round: Round, message: Bytes) {
         let mut stream = self.own_stream.lock();
         if stream.round == round {
             stream.chunks.push(SentChunk {
                 message,
-                entry_count,
                 repair_count: 0,
             });
         }
@@ -150,37 +121,26 @@ impl StreamFeedback {
         });
     }
 
-    /// Records this node's progress in another leader's stream.
-    pub fn record_replay(&self, mesh: &Mesh, leader: Name, round: Round, chunk: ReplayedChunk) {
-        let ReplayedChunk {
-            chunk_count,
-            entry_count,
-        } = chunk;
-        if !self.update_meter(mesh, leader, round, |meter, now| {
+    /// Records that this node has replayed `entry_count` entries of another leader's stream.
+    pub fn record_replay(&self, mesh: &Mesh, leader: Name, round: Round, entry_count: usize) {
+        self.update_meter(mesh, leader, round, |meter, now| {
             meter.record_replay(entry_count as u64, now)
-        }) {
-            send_flow_message(
-                mesh,
-                &[leader],
-                round,
-                FlowMessage::Replayed { chunk_count },
-            );
-        }
+        });
     }
 
-    /// Sends the report that `update` returns. Returns false if `leader` has not requested any.
+    /// Sends the report that `update` returns, if `leader` has requested reports.
     fn update_meter(
         &self,
         mesh: &Mesh,
         leader: Name,
         round: Round,
         update: impl FnOnce(&mut StreamMeter, Uptime) -> Option<StreamProgress>,
-    ) -> bool {
+    ) {
         let progress = match self.meters.lock().get_mut(&leader) {
             Some((requested_round, meter)) if *requested_round == round => {
                 update(meter, self.timers.get_uptime())
             }
-            _ => return false,
+            _ => None,
         };
         if let Some(progress) = progress {
             let capacity = self.capacity.lock();
@@ -192,7 +152,6 @@ impl StreamFeedback {
             drop(capacity);
             send_flow_message(mesh, &[leader], round, FlowMessage::Report(report));
         }
-        true
     }
 
     pub(super) fn handle_message(
@@ -206,44 +165,15 @@ impl StreamFeedback {
         let mut stream = self.own_stream.lock();
         match message {
             FlowMessage::ReportRequest => {
+                mesh.status
+                    .record_build(Some(peer), round.epoch, round.view);
                 self.meters
                     .lock()
                     .insert(peer, (round, StreamMeter::new(now)));
                 self.update_meter(mesh, peer, round, |_, _| Some(StreamProgress::default()));
-                send_flow_message(mesh, &[peer], round, FlowMessage::AcceptsFragments);
-            }
-            FlowMessage::Probe => {
-                let reply = FlowMessage::ProbeReply(self.capacity.lock().storage);
-                send_flow_message(mesh, &[peer], round, reply);
-            }
-            FlowMessage::LargeChunk { byte_count, .. } => {
-                (mesh.status).record_transfer(Some(peer), (round.epoch, round.view), byte_count);
             }
             _ if round != stream.round => {}
-            FlowMessage::Report(report) => {
-                stream.reporting_voters.insert(peer);
-                self.capacity.lock().record_report(peer, report);
-            }
-            FlowMessage::AcceptsFragments => {
-                stream.fragment_voters[0].insert(peer);
-            }
-            FlowMessage::ProbeReply(storage) => {
-                let round_trip = now.saturating_sub(stream.request_time);
-                stream.round_trips.insert(peer, round_trip);
-                self.capacity.lock().record_storage(peer, storage);
-            }
-            FlowMessage::Replayed { chunk_count } => {
-                if let Some(round_trip) = stream.round_trips.get(&peer)
-                    && let Some(chunk) = stream.chunks.iter().take(chunk_count as usize).next_back()
-                {
-                    let time = now.saturating_sub(*round_trip);
-                    (self.capacity.lock()).record_acknowledgment(
-                        peer,
-                        chunk.entry_count as u64,
-                        time,
-                    );
-                }
-            }
+            FlowMessage::Report(report) => self.capacity.lock().record_report(peer, report),
             FlowMessage::Repair { indexes } => {
                 for index in indexes {
                     if let Some(chunk) = stream.chunks.get_mut(index as usize)
@@ -261,12 +191,7 @@ impl StreamFeedback {
     }
 }
 
-pub(super) fn send_flow_message(
-    mesh: &Mesh,
-    recipients: &[Name],
-    round: Round,
-    message: FlowMessage,
-) {
+fn send_flow_message(mesh: &Mesh, recipients: &[Name], round: Round, message: FlowMessage) {
     mesh.send_message(
         Channel::Blocks,
         recipients,

@@ -34,9 +34,9 @@ impl StreamPublisher {
                 match (command, &mut stream) {
                     (Command::Begin(sender), _) => stream = Some(sender),
                     (_, None) => {}
-                    (Command::Append(entries), Some(sender)) => sender.append_chunk(entries).await,
-                    (Command::AnnounceRoot, Some(sender)) => sender.announce_root().await,
-                    (Command::Release, Some(sender)) => sender.release_chunks().await,
+                    (Command::Append(entries), Some(sender)) => sender.append_chunk(entries),
+                    (Command::AnnounceRoot, Some(sender)) => sender.announce_root(),
+                    (Command::Release, Some(sender)) => sender.release_chunks(),
                     (Command::Seal(header), Some(sender)) => sender.send_seal(header),
                 }
             }

@@ -61,8 +61,6 @@ pub(crate) struct StreamReceiver {
     /// The chunks that were missing when `repair_timer` was started.
     gaps: Vec<(Round, u32)>,
     repair_timer: Timer,
-    /// The latest chunk that each leader has announced, until it and all earlier ones have arrived.
-    announced_chunks: BTreeMap<Name, (Round, u32)>,
 }
 
 impl StreamReceiver {
@@ -88,7 +86,6 @@ impl StreamReceiver {
             unrelayed_chunks: BTreeSet::new(),
             gaps: Vec::new(),
             repair_timer: Timer::default(),
-            announced_chunks: BTreeMap::new(),
         }
     }
 
@@ -171,13 +168,10 @@ impl StreamReceiver {
                 });
             }
             (Ok(BlockMessage::Flow(round, message)), Some(peer)) => {
-                if let FlowMessage::LargeChunk { index, .. } = message {
-                    self.announced_chunks.insert(peer, (round, index));
-                }
                 if let Some(mesh) = &self.mesh {
                     self.feedback.handle_message(mesh, peer, round, message);
                 }
-                return self.complete_transfers();
+                return;
             }
             (Err(_), None) => return self.network.reject_parent("its block stream is malformed"),
             (result, _) => {
@@ -196,34 +190,22 @@ impl StreamReceiver {
         let leader =
             (self.progress.borrow().epoch.get_leader(round.view)).map(|leader| leader.name);
         while let Some(event) = assembly.poll_event() {
-            if let Some((mesh, leader)) = self.mesh.as_ref().zip(leader)
-                && let StreamEvent::Entries {
-                    offset, entries, ..
-                } = &event
-            {
-                (self.feedback).record_arrival(mesh, leader, round, *offset, entries);
+            if let Some((mesh, leader)) = self.mesh.as_ref().zip(leader) {
+                match &event {
+                    StreamEvent::Entries {
+                        offset, entries, ..
+                    } => (self.feedback).record_arrival(mesh, leader, round, *offset, entries),
+                    StreamEvent::Sealed(_) => mesh.status.record_block(round.epoch, round.view),
+                }
             }
             // Without the events, the ledger replays the sealed block whole, or fetches it.
             if is_replayable {
                 let _ = self.events.try_send(event);
             }
         }
-        self.complete_transfers();
         if peer.is_some() && !self.repair_timer.is_running() {
             self.watch_gaps();
         }
-    }
-
-    /// Shortens the extension of each view whose announced chunks have arrived.
-    fn complete_transfers(&mut self) {
-        self.announced_chunks.retain(|peer, (round, index)| {
-            let has_arrived = (self.assemblies.get(round))
-                .is_some_and(|assembly| assembly.get_chunk_count() > *index);
-            if has_arrived && let Some(mesh) = &self.mesh {
-                (mesh.status).record_transfer(Some(*peer), (round.epoch, round.view), 0);
-            }
-            !has_arrived
-        });
     }
 
     /// Starts the repair timer if a chunk is missing.

@@ -19,11 +19,12 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256::Digest;
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_runtime::{Clock, Spawner, Supervisor};
-use meterchain_consensus::control::{Body, ControlMessage, ControlSender, PollReply};
+use meterchain_consensus::ConsensusConfig;
+use meterchain_consensus::control::{Availability, Body, ControlMessage, ControlSender, PollReply};
 use meterchain_consensus::mesh::{self, EpochSender, StartedMesh};
-use meterchain_consensus::{ConsensusConfig, Timeouts};
 use meterchain_testkit::{create_producer, derive_producer_keys};
 use meterchain_transport::NetworkKeys;
+use meterchain_types::timing::STATUS_INTERVAL;
 use meterchain_types::{Block, EpochConfig, Hash, decode};
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -66,7 +67,6 @@ impl ByzantineProducer {
             peer_addresses: scenario.list_mesh_addresses(0),
             peer_filter: machine.clone(),
             clocks: machine.get_clocks(),
-            timeouts: Timeouts::default(),
         };
         let style = scenario.byzantine_styles[machine.index];
         let accomplice_keys = (0..scenario.byzantine_styles.len())
@@ -116,11 +116,13 @@ impl ByzantineProducer {
             sender: mesh.control.sender.clone(),
         };
         let mut control_messages = mesh.control.receiver.lock().await;
+        let mut statuses = Box::pin(self.send_statuses(context, &control_sender));
         let mut current_view = 0;
         let mut voter = EchoVoter::new(scheme.clone(), self.style);
         while self.get_current_epoch().epoch == epoch.epoch {
             tokio::select! {
                 biased;
+                never = &mut statuses => never,
                 Ok((key, bytes)) = votes.recv() => {
                     // Echoing an accomplice would never end.
                     if !self.accomplice_keys.iter().any(|accomplice| accomplice.0 == *key) && self.should_respond() {
@@ -139,7 +141,6 @@ impl ByzantineProducer {
                         let turn = Turn { producer: self.clone(), epoch: epoch.clone(), view, scheme: scheme.clone(), votes: vote_sender.clone(), blocks: started.sender.clone() };
                         let awaits_parent = !matches!(certificate, Certificate::Nullification(_));
                         context.child("turn").spawn(move |context| turn.run_attack(context, awaits_parent));
-                        self.send_beacons(context, control_sender.clone(), view);
                     }
                     current_view = current_view.max(view);
                 }
@@ -151,21 +152,15 @@ impl ByzantineProducer {
         }
     }
 
-    /// Without beacons the voters would leave `view` before its block arrives, as they do for a silent producer.
-    fn send_beacons(&self, context: &ProcessContext, sender: ControlSender, view: u64) {
-        const INTERVAL_MS: u32 = 25;
-        const DURATION_MS: u32 = 700;
-        if self.style == VotingStyle::Silent {
-            return;
+    /// A stalled leader keeps its view for two slots, in which its attack arrives.
+    async fn send_statuses(&self, context: &ProcessContext, sender: &ControlSender) -> ! {
+        loop {
+            sender.broadcast_status(match self.style {
+                VotingStyle::Silent => Availability::NotVoting,
+                _ => Availability::Stalled,
+            });
+            context.sleep(STATUS_INTERVAL).await;
         }
-        context.child("beacons").spawn(move |context| async move {
-            for elapsed_ms in (0..DURATION_MS).step_by(INTERVAL_MS as usize) {
-                sender.send(&Recipients::All, Body::Beacon { view, elapsed_ms });
-                context
-                    .sleep(Duration::from_millis(INTERVAL_MS.into()))
-                    .await;
-            }
-        });
     }
 
     fn send_votes(

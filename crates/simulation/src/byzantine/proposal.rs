@@ -16,8 +16,8 @@ use meterchain_chain::{BlockBuilder, BlockError, ChainState};
 use meterchain_consensus::mesh::EpochSender;
 use meterchain_consensus::{Channel, MeshSender};
 use meterchain_node::wire::{
-    BlockMessage, BlockPart, ChunkSigner, ForwardMessage, StreamPosition, decode_message,
-    encode_message,
+    self, BlockMessage, BlockPart, ChunkSigner, FlowMessage, ForwardMessage, StreamPosition,
+    decode_message, encode_message,
 };
 use meterchain_testkit::{Forgery, forge_block, sign_block};
 use meterchain_types::{
@@ -88,6 +88,13 @@ impl Turn {
     /// Always extends the last final block, which abandons any notarized block above it.
     pub async fn run_attack(mut self, mut context: ProcessContext, awaits_parent: bool) {
         let producer = self.producer.clone();
+        let round = wire::Round {
+            epoch: self.epoch.epoch,
+            view: self.view,
+        };
+        let names = Vec::from_iter(self.epoch.producers.iter().map(|producer| producer.name));
+        let announcement = encode_message(&BlockMessage::Flow(round, FlowMessage::ReportRequest));
+        self.blocks.send(Channel::Blocks, &names, announcement);
         for _ in 0..PARENT_POLL_COUNT {
             if awaits_parent
                 && producer.checker.lock().get_head().get_next_parent_view() + 1 < self.view

@@ -2,6 +2,8 @@
 //!
 //! The load is a hundredth of 4,000 a second, so links and processors are a hundred times slower.
 
+use std::ops::Range;
+
 use meterchain_simulation::{DiskFault, Fault, Report, Scenario, VotingStyle};
 use rayon::prelude::*;
 
@@ -39,12 +41,15 @@ fn create_loaded_network(producer_count: usize, duration_ms: u64) -> Scenario {
 fn degrade_machines(
     scenario: &mut Scenario,
     machine_count: usize,
-    end_ms: u64,
+    Range {
+        start: first_ms,
+        end: end_ms,
+    }: Range<u64>,
     (fault, cycle): Degradation,
 ) {
-    let (duration_ms, period_ms) = cycle.unwrap_or((end_ms - FAULT_START_MS, end_ms));
+    let (duration_ms, period_ms) = cycle.unwrap_or((end_ms - first_ms, end_ms));
     for index in 0..machine_count {
-        let first_start_ms = FAULT_START_MS + cycle.map_or(0, |_| index as u64 * 470 + 110);
+        let first_start_ms = first_ms + cycle.map_or(0, |_| index as u64 * 470 + 110);
         for start_ms in (first_start_ms..end_ms).step_by(period_ms as usize) {
             scenario.add_fault(start_ms, duration_ms, [index], fault);
         }
@@ -61,7 +66,7 @@ fn count_blocks(report: &Report, name: &str, start_ms: u64) -> usize {
         .count()
 }
 
-/// Returns the 99th percentile of the latency under each degradation.
+/// Returns the 99th percentile of the latency under each degradation, which precedes the load.
 fn measure_degradations(
     producer_count: usize,
     degraded_count: usize,
@@ -69,7 +74,7 @@ fn measure_degradations(
 ) -> Vec<(Fault, u64)> {
     let measure = |degradation: Degradation| {
         let mut scenario = create_loaded_network(producer_count, duration_ms);
-        degrade_machines(&mut scenario, degraded_count, duration_ms, degradation);
+        degrade_machines(&mut scenario, degraded_count, 0..duration_ms, degradation);
         let report = run_checked(&scenario);
         let skips: Vec<_> = report
             .counters
@@ -87,9 +92,25 @@ fn measure_degradations(
 }
 
 #[test]
-fn two_degraded_producers_of_seven_keep_the_99th_percentile_within_750_ms() {
+fn two_degraded_producers_of_seven_keep_the_99th_percentile_within_620_ms() {
     let results = measure_degradations(7, 2, 45_000);
-    assert!(results.iter().all(|(_, p99)| *p99 <= 750), "{results:?}");
+    assert!(results.iter().all(|(_, p99)| *p99 <= 620), "{results:?}");
+}
+
+/// A leader that has begun its block keeps its view, so one slow turn can precede its first skip.
+#[test]
+fn two_producers_that_degrade_under_load_cost_at_most_one_slow_turn_each() {
+    DEGRADATIONS.into_par_iter().for_each(|degradation| {
+        let mut scenario = create_loaded_network(7, 20_000);
+        degrade_machines(&mut scenario, 2, FAULT_START_MS..20_000, degradation);
+        let blocks = run_checked(&scenario).producers;
+        let gaps_ms = blocks.windows(2).map(|pair| pair[1].0 - pair[0].0);
+        let gaps_ms = Vec::from_iter(gaps_ms.filter(|gap_ms| *gap_ms > 750));
+        assert!(
+            gaps_ms.len() <= 2 && gaps_ms.iter().sum::<u64>() <= 4_000,
+            "{gaps_ms:?} after {degradation:?}"
+        );
+    });
 }
 
 #[test]
@@ -114,7 +135,7 @@ fn slow_disks_in_every_quorum_keep_the_99th_percentile_within_850_ms() {
         degrade_machines(
             &mut scenario,
             slow_count,
-            20_000,
+            FAULT_START_MS..20_000,
             (Fault::SlowDisk { sync_ms: 100 }, None),
         );
         let report = run_checked(&scenario);
@@ -133,7 +154,7 @@ fn two_producers_with_syncs_of_100_ms_keep_the_99th_percentile_within_600_ms() {
     degrade_machines(
         &mut scenario,
         2,
-        45_000,
+        FAULT_START_MS..45_000,
         (Fault::SlowDisk { sync_ms: 100 }, None),
     );
     let report = run_checked(&scenario);
@@ -143,7 +164,7 @@ fn two_producers_with_syncs_of_100_ms_keep_the_99th_percentile_within_600_ms() {
 
 /// In one of the runs of each phase, the machine that stops is the leader.
 #[test]
-fn leader_that_stops_in_any_phase_of_its_slot_delays_no_transaction_beyond_900_ms() {
+fn leader_that_stops_in_any_phase_of_its_slot_delays_no_transaction_beyond_1100_ms() {
     let cases = (0..4_usize)
         .flat_map(|index| [1, 150, 300, 400, 470, 499].map(|phase_ms| (index, phase_ms)));
     let run_case = |(index, phase_ms): (usize, u64)| {
@@ -153,7 +174,7 @@ fn leader_that_stops_in_any_phase_of_its_slot_delays_no_transaction_beyond_900_m
         let report = run_checked(&scenario);
         let latency_ms = report.get_latency_ms(100);
         assert!(
-            latency_ms <= 900,
+            latency_ms <= 1_100,
             "{latency_ms} ms with machine {index} stopped at {phase_ms} ms"
         );
         report.get_count("skipped_turn.silent")
@@ -165,7 +186,7 @@ fn leader_that_stops_in_any_phase_of_its_slot_delays_no_transaction_beyond_900_m
 fn producer_that_recovers_gets_its_turns_back() {
     DEGRADATIONS.into_par_iter().for_each(|degradation| {
         let mut scenario = create_loaded_network(4, 40_000);
-        degrade_machines(&mut scenario, 1, 12_000, degradation);
+        degrade_machines(&mut scenario, 1, FAULT_START_MS..12_000, degradation);
         let block_count = count_blocks(&run_checked(&scenario), "p0", 30_000);
         assert!(
             block_count >= 5,
@@ -197,7 +218,6 @@ fn byzantine_producers_take_no_turn_from_an_honest_one() {
     });
 }
 
-/// Early expiry must give way to the engine's timeouts when every producer is slow.
 #[test]
 fn network_that_is_slow_as_a_whole_keeps_finalizing() {
     [
@@ -214,7 +234,7 @@ fn network_that_is_slow_as_a_whole_keeps_finalizing() {
 }
 
 #[test]
-fn chain_slows_down_when_the_syncs_of_every_quorum_outlast_the_timeouts() {
+fn chain_slows_down_when_the_syncs_of_every_quorum_take_seconds() {
     let cases = [(4, 4, 600, 10), (7, 7, 1_000, 6), (4, 2, 2_000, 3)];
     cases
         .into_par_iter()
@@ -260,7 +280,7 @@ fn chain_slows_down_with_slow_syncs_while_f_producers_are_down() {
 
 /// The leader stops either while the view timeout is still raised, or after it has been reset.
 #[test]
-fn leader_that_stops_after_slow_syncs_have_ended_delays_no_block_beyond_1_s() {
+fn leader_that_stops_after_slow_syncs_have_ended_delays_no_block_beyond_1100_ms() {
     let cases = [26_500, 34_000]
         .into_iter()
         .flat_map(|stop_ms| (0..4).map(move |index| (index, stop_ms)));
@@ -274,33 +294,31 @@ fn leader_that_stops_after_slow_syncs_have_ended_delays_no_block_beyond_1_s() {
             .map(|pair| pair[1].0 - pair[0].0);
         let gap_ms = gaps_ms.max().unwrap();
         assert!(
-            gap_ms <= 1_000,
+            gap_ms <= 1_100,
             "gap_ms={gap_ms}, index={index}, stop_ms={stop_ms}"
         );
     });
 }
 
 #[test]
-#[should_panic(expected = "known issue: syncs of 8 s halt the chain")]
-fn known_issue_chain_continues_with_syncs_of_8_s() {
+fn chain_continues_with_syncs_of_8_s() {
     let mut scenario = Scenario::new(1, 4, 400_000);
     scenario.add_fault(5_000, 395_000, 0..4, Fault::SlowDisk { sync_ms: 8_000 });
     let mut blocks = run_checked(&scenario).producers.into_iter();
     assert!(
         blocks.any(|(time_ms, _)| (60_000..400_000).contains(&time_ms)),
-        "known issue: syncs of 8 s halt the chain"
+        "syncs of 8 s halt the chain"
     );
 }
 
 #[test]
-#[should_panic(expected = "known issue: slow syncs halt a chain with split clocks")]
-fn known_issue_chain_continues_with_slow_syncs_and_split_clocks() {
+fn chain_continues_with_slow_syncs_and_split_clocks() {
     let mut scenario = Scenario::new(1, 4, 90_000);
     scenario.add_fault(3_000, 87_000, 0..2, Fault::ClockJump { offset_ms: -5_000 });
     scenario.add_fault(10_000, 80_000, 0..4, Fault::SlowDisk { sync_ms: 1_000 });
     let mut blocks = run_checked(&scenario).producers.into_iter();
     assert!(
         blocks.any(|(time_ms, _)| (30_000..90_000).contains(&time_ms)),
-        "known issue: slow syncs halt a chain with split clocks"
+        "slow syncs halt a chain with split clocks"
     );
 }

@@ -50,8 +50,7 @@ fn short_reads_cancel_no_draw() {
 }
 
 #[test]
-#[should_panic(expected = "cancelled draws")]
-fn known_issue_slow_code_cancels_no_draw() {
+fn slow_code_cancels_no_draw() {
     let flip = Flip(LosingPath::with_fuel(60_000_000));
     check_draws(&create_scenario(
         &[SlowCode { ns_per_fuel: 8 }],
@@ -61,8 +60,7 @@ fn known_issue_slow_code_cancels_no_draw() {
 }
 
 #[test]
-#[should_panic(expected = "cancelled draws")]
-fn known_issue_slow_reads_cancel_no_draw() {
+fn slow_reads_cancel_no_draw() {
     let flip = Flip(LosingPath::with_reads(56));
     check_draws(&create_scenario(
         &[SlowReads { read_us: 50_000 }],
@@ -81,32 +79,40 @@ const CPU_LIMIT: [Fault; 2] = [
 ];
 
 #[test]
-#[should_panic(expected = "cancelled draws")]
-fn known_issue_cpu_limit_cancels_no_draw() {
+fn cpu_limit_cancels_no_draw() {
     let flip = Flip(LosingPath::with_fuel(25_000_000));
     check_draws(&create_scenario(&CPU_LIMIT, &[flip], 3_000));
 }
 
 #[test]
-#[should_panic(expected = "cancelled draws")]
-fn known_issue_later_call_under_a_cpu_limit_cancels_no_draw() {
+fn later_call_under_a_cpu_limit_cancels_no_draw() {
     let calls = [PLAIN_FLIP, Reaction(LosingPath::with_fuel(60_000_000))];
     check_draws(&create_scenario(&CPU_LIMIT, &calls, 3_000));
 }
 
+const THIN_LINK: Fault = SlowLink {
+    kbit_per_second: 1_000,
+};
+
 #[test]
-#[should_panic(expected = "cancelled draws")]
-fn known_issue_large_receipt_on_a_thin_link_cancels_no_draw() {
-    let link = SlowLink {
-        kbit_per_second: 1_000,
-    };
+fn large_receipt_on_a_thin_link_cancels_no_draw() {
     let flip = Flip(LosingPath::with_events(240_000));
-    check_draws(&create_scenario(&[link], &[flip], 12_000));
+    check_draws(&create_scenario(
+        &[THIN_LINK, Fault::BlockedDatagrams],
+        &[flip],
+        12_000,
+    ));
 }
 
 #[test]
 #[should_panic(expected = "cancelled draws")]
-fn known_issue_burst_of_later_calls_on_a_thin_link_cancels_no_draw() {
+fn known_issue_large_receipt_in_datagrams_cancels_no_draw() {
+    let flip = Flip(LosingPath::with_events(240_000));
+    check_draws(&create_scenario(&[THIN_LINK], &[flip], 12_000));
+}
+
+#[test]
+fn burst_of_later_calls_on_a_thin_link_cancels_no_draw() {
     let link = SlowLink {
         kbit_per_second: 3_000,
     };

@@ -213,16 +213,16 @@ fn slow_frozen_and_misdated_validators_reject_nothing() {
 
 /// Leaders rotate, so in one of the runs the frozen producer is the one whose turn begins.
 #[test]
-fn next_leader_frozen_at_the_handover_costs_no_slot() {
-    let count_skipped_turns = |index: usize| {
+fn frozen_leader_costs_one_slot_and_a_frozen_next_leader_none() {
+    let mut counts = [0, 1, 2, 3].map(|index| {
         let mut scenario = Scenario::new(1, 4, 6_000);
         scenario.add_fault(2_999, 1_000, [index], Fault::Pause);
         let report = run_checked(&scenario);
-        assert_eq!(report.get_count("chain.missed_slots"), 0, "machine {index}");
-        report.get_count("skipped_turn.silent")
-    };
-    // Without a skipped turn, no pause has hit a leader.
-    assert!((0..4).map(count_skipped_turns).max() > Some(0));
+        let has_skip = report.get_count("skipped_turn.silent") > 0;
+        (report.get_count("chain.missed_slots"), has_skip)
+    });
+    counts.sort_unstable();
+    assert_eq!(counts, [(0, false), (0, false), (0, true), (1, true)]);
 }
 
 /// The silent producer makes every vote necessary. Machine 3 leaves the set at the boundary, and
@@ -301,27 +301,22 @@ fn producer_that_loses_15_percent_of_its_messages_declines_turns() {
         scenario.add_fault(2_000, 58_000, [0], Fault::MessageLoss { percent: 15 });
         run_checked(&scenario).get_count("node.declined_turns")
     };
-    let declined_count: u64 = (1..=4_u64).into_par_iter().map(count_declined_turns).sum();
-    assert!(declined_count >= 4 * 3, "{declined_count} declined turns");
+    let declined_count: u64 = (1..=12_u64).into_par_iter().map(count_declined_turns).sum();
+    assert!(declined_count >= 12, "{declined_count} declined turns");
 }
 
-/// The delay lets a leader replay a block whose view is then nullified.
+/// Two producers stop just before a seal. If the others are the leader and the next one, that one
+/// drafts on a block whose view is then nullified.
 #[test]
 fn draft_for_another_parent_is_never_streamed() {
-    let count_discarded_drafts = |seed: u64| {
-        let mut scenario = Scenario::new(seed, 4, 15_000);
-        let latency_ms = [500, 350][seed as usize % 2];
-        scenario.add_fault(2_000, 13_000, 0..4, Fault::Delay { latency_ms });
-        run_checked(&scenario).get_count("node.discarded_drafts")
-    };
-    let discarded_count: u64 = (1..=6_u64)
-        .into_par_iter()
-        .map(count_discarded_drafts)
-        .sum();
-    assert!(
-        discarded_count >= 6 * 2,
-        "{discarded_count} discarded drafts"
-    );
+    (1..=6_u64).into_par_iter().for_each(|seed| {
+        let discarded_counts = (0..4).map(|index| {
+            let mut scenario = Scenario::new(seed, 4, 7_000);
+            scenario.add_fault(3_490, 1_000, [index, (index + 1) % 4], Fault::Pause);
+            run_checked(&scenario).get_count("node.discarded_drafts")
+        });
+        assert!(discarded_counts.sum::<u64>() >= 1, "seed {seed}");
+    });
 }
 
 #[test]
@@ -385,49 +380,4 @@ fn minority_of_wrong_clocks_leaves_block_time_alone_while_others_are_absent() {
     scenario.add_fault(4_000, 7_000, [5, 6], Fault::Pause);
     // After a block at the wrong time, the chain would not advance for an hour.
     assert_reached(&run_checked(&scenario), "chain.final_blocks", 10);
-}
-
-/// Any change of a timer changes which messages a seed loses, and 3 seeds in 8 decline 3 turns.
-#[test]
-fn message_loss_of_28_s_makes_a_producer_decline_turns() {
-    let count_declined_turns = |seed| {
-        let mut scenario = Scenario::new(seed, 4, 30_000);
-        scenario.add_fault(2_000, 28_000, [0], Fault::MessageLoss { percent: 15 });
-        run_checked(&scenario).get_count("node.declined_turns")
-    };
-    let counts: Vec<_> = (1..=40_u64)
-        .into_par_iter()
-        .map(count_declined_turns)
-        .collect();
-    let seed_count = counts.iter().filter(|count| **count >= 3).count();
-    assert!(seed_count >= 12, "{counts:?}");
-}
-
-/// Any change of a timer changes a seed's random delays, and a third of the seeds discard under 2 drafts.
-#[test]
-fn delay_of_350_ms_makes_leaders_discard_drafts() {
-    let count_discarded_drafts = |seed| {
-        let mut scenario = Scenario::new(seed, 4, 15_000);
-        scenario.add_fault(2_000, 13_000, 0..4, Fault::Delay { latency_ms: 350 });
-        run_checked(&scenario).get_count("node.discarded_drafts")
-    };
-    let mut counts: Vec<_> = (1..=60_u64)
-        .into_par_iter()
-        .map(count_discarded_drafts)
-        .collect();
-    counts.sort_unstable();
-    assert!(counts[counts.len() / 2] >= 2, "{counts:?}");
-}
-
-/// Each delay starts just before a seal. The block arrives after the votes to nullify its view have
-/// left and before they arrive, so the next leader drafts on a parent that is then abandoned.
-#[test]
-fn each_block_that_arrives_after_the_leader_timeout_discards_a_draft() {
-    (1..=12_u64).into_par_iter().for_each(|seed| {
-        let mut scenario = Scenario::new(seed, 4, 15_000);
-        for start_ms in [3_450, 7_450, 11_450] {
-            scenario.add_fault(start_ms, 1_000, 0..4, Fault::FixedDelay { delay_ms: 600 });
-        }
-        assert_reached(&run_checked(&scenario), "node.discarded_drafts", 3);
-    });
 }

@@ -110,25 +110,8 @@ fn burst_of_ordinary_receipts_keeps_its_draws_at_50_mbit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a small burst is not announced")]
-fn known_issue_small_burst_of_ordinary_receipts_keeps_its_draws_at_3_mbit() {
-    assert_eq!(
-        count_repeated_draws(4, 3_000, 42, 1_900),
-        0,
-        "known issue: a small burst is not announced"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a receipt outlasts the longest extension")]
-fn known_issue_large_receipt_keeps_its_draw_at_1_mbit() {
-    if count_repeated_draws(4, 1_000, 1, 20_000) == 0 {
-        assert_eq!(
-            count_repeated_draws(4, 1_000, 1, 248_000),
-            0,
-            "known issue: a receipt outlasts the longest extension"
-        );
-    }
+fn small_burst_of_ordinary_receipts_keeps_its_draws_at_3_mbit() {
+    assert_eq!(count_repeated_draws(4, 3_000, 42, 1_900), 0);
 }
 
 #[test]

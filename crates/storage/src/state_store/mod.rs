@@ -241,6 +241,11 @@ impl StateStore {
         dirtied_bytes.saturating_sub(self.0.stored_dirtied_bytes.load(Relaxed))
     }
 
+    /// Returns the operations among which the reads that wait for the disk count.
+    pub fn get_disk_operations(&self) -> meterchain_platform::DiskOperations {
+        self.0.pager.get_disk_operations()
+    }
+
     /// Returns the current resource use. It does not wait for a checkpoint.
     pub fn get_statistics(&self) -> StateStatistics {
         StateStatistics {

@@ -70,6 +70,9 @@ pub trait LinkHost: Send + Sync + 'static {
     /// Takes a message that `peer` has passed to [`Links::send_message`].
     fn deliver_message(&self, peer: &PublicKey, channel: u8, message: Bytes);
 
+    /// Notes that a part of a message has arrived from `peer`. It must not call the links.
+    fn record_shard(&self, peer: &PublicKey);
+
     /// Returns the current round-trip time to `peer`, if it is known. It must not call the links.
     fn get_round_trip(&self, peer: &PublicKey) -> Option<Duration>;
 }
@@ -395,6 +398,7 @@ impl Links {
                 let message_bytes = message_bytes as usize;
                 let layout = (message_bytes <= MAX_CODED_MESSAGE_BYTES)
                     .then(|| Layout::new(message_bytes))?;
+                self.host.record_shard(&link.peer.key);
                 let shards = link.inbox.add_shard(id, layout, index.into(), contents)?;
                 if link.peer.address.is_none() || link.socket_address.is_none() {
                     link.socket_address = Some(source);

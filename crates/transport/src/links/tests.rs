@@ -41,6 +41,8 @@ impl LinkHost for Side {
         self.mailboxes.lock()[self.index].messages.push(message);
     }
 
+    fn record_shard(&self, _peer: &PublicKey) {}
+
     fn get_round_trip(&self, _peer: &PublicKey) -> Option<Duration> {
         (self.mailboxes.lock()[self.index].round_trip).or(Some(ROUND_TRIP))
     }

@@ -12,6 +12,10 @@ use super::session::Session;
 use super::wire::Datagram;
 use crate::DatagramSocket;
 
+/// The recipients of a message get this many of its shards in turn, so that none waits for the
+/// whole copies of all others.
+const SHARDS_PER_BATCH: usize = 8;
+
 pub(super) type Destination = (SocketAddr, Arc<Session>);
 
 pub(super) enum Transmission {
@@ -35,19 +39,23 @@ pub(super) async fn transmit_datagrams(
         match transmission {
             Transmission::Message((channel, message), recipients) => {
                 let (shards, shard_bytes) = encode_shards(&message);
-                for ((address, session), id) in recipients {
-                    let mut bytes = Vec::with_capacity(shards.len() + shards.len() / 16);
-                    for (index, shard) in (0..).zip(shards.chunks(shard_bytes)) {
-                        let header = Datagram::Shard {
-                            id,
-                            channel,
-                            message_bytes: message.len() as u32,
-                            index,
-                        };
-                        append_datagram(&session, header, shard, &mut bytes);
+                let shards = Vec::from_iter((0..).zip(shards.chunks(shard_bytes)));
+                for batch in shards.chunks(SHARDS_PER_BATCH) {
+                    for ((address, session), id) in &recipients {
+                        let byte_count = batch.len() * shard_bytes;
+                        let mut bytes = Vec::with_capacity(byte_count + byte_count / 16);
+                        for &(index, shard) in batch {
+                            let header = Datagram::Shard {
+                                id: *id,
+                                channel,
+                                message_bytes: message.len() as u32,
+                                index,
+                            };
+                            append_datagram(session, header, shard, &mut bytes);
+                        }
+                        let datagram_bytes = bytes.len() / batch.len();
+                        socket.send_datagrams(*address, bytes, datagram_bytes).await;
                     }
-                    let datagram_bytes = bytes.len() / (shards.len() / shard_bytes);
-                    socket.send_datagrams(address, bytes, datagram_bytes).await;
                 }
             }
             Transmission::Acknowledgement((address, session), ids) => {

@@ -309,6 +309,9 @@ impl ForkChoice {
             match evaluate_query(&query, &self.tree, stored_height, wall_us) {
                 _ if query.reply.is_closed() => continue,
                 Answer::Known(answer) => {
+                    if let (true, QueryKind::Verify(view)) = (answer, &query.question) {
+                        self.rounds.record_vote(Round::of_view(view));
+                    }
                     let _ = query.reply.send(answer);
                     continue;
                 }
@@ -380,6 +383,11 @@ impl ForkChoice {
 
     pub fn get_entered_round(&self) -> Round {
         self.rounds.get_entered()
+    }
+
+    /// Returns whether the block of the current view may still need a vote that this node has not cast.
+    pub fn is_vote_pending(&self) -> bool {
+        self.rounds.is_vote_pending(self.get_entered_round())
     }
 
     pub fn get_unapplied_certificate_count(&self) -> usize {

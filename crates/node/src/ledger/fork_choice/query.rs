@@ -5,7 +5,7 @@ use std::time::Duration;
 use meterchain_consensus::ViewContext;
 use meterchain_platform::{NodeEvent, emit_event};
 use meterchain_types::SignedHeader;
-use meterchain_types::timing::{EARLY_VOTE_TIME, get_time_until_slot};
+use meterchain_types::timing::{EARLY_VOTE_TIME, MAX_CLOCK_WAIT, get_time_until_slot};
 
 use super::tree::{BlockTree, Verdict};
 use crate::mailbox::{Query, QueryKind};
@@ -40,6 +40,7 @@ pub(super) fn evaluate_query(
         QueryKind::Verify(view) if !is_built_for(header, view) => Answer::Known(false),
         QueryKind::Verify(_) if is_valid => {
             match get_time_until_slot(header.slot, now_us).checked_sub(EARLY_VOTE_TIME) {
+                Some(delay) if delay > MAX_CLOCK_WAIT => Answer::Known(false),
                 Some(delay) if !delay.is_zero() => Answer::AwaitingClock(delay),
                 _ => Answer::Known(true),
             }

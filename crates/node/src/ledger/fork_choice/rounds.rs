@@ -7,6 +7,8 @@ use crate::wire::Round;
 /// A round can have both a notarization and a nullification.
 #[derive(Clone, Copy, Default)]
 struct RoundStatus {
+    /// Whether this node has told the engine to vote for the block.
+    has_vote: bool,
     is_notarized: bool,
     is_nullified: bool,
 }
@@ -24,6 +26,15 @@ impl Rounds {
 
     pub fn record_entry(&mut self, round: Round) {
         self.entered = self.entered.max(round);
+    }
+
+    pub fn record_vote(&mut self, round: Round) {
+        self.statuses.entry(round).or_default().has_vote = true;
+    }
+
+    /// Returns whether the block of `round` may still need a vote that this node has not cast.
+    pub fn is_vote_pending(&self, round: Round) -> bool {
+        (self.statuses.get(&round)).is_none_or(|status| !status.has_vote && !status.is_notarized)
     }
 
     pub fn record_notarization(&mut self, round: Round) {

@@ -14,8 +14,8 @@ use tracing::{debug, warn};
 
 use super::BuildPlan;
 use crate::forwarding::TransactionSource;
-use crate::ledger::LedgerServices;
 use crate::ledger::fork_choice::ForkChoice;
+use crate::ledger::{LedgerServices, ViewTracker};
 use crate::peers::Mesh;
 use crate::stream::{StreamFeedback, StreamPublisher, StreamSender};
 use crate::timer::{TimerSource, Uptime};
@@ -58,6 +58,7 @@ impl Build {
     pub fn start(
         services: &LedgerServices,
         mesh: &Mesh,
+        views: &ViewTracker,
         parent: &ChainState,
         BuildPlan { view, slot }: BuildPlan,
     ) -> Result<Self, LocalFault> {
@@ -74,7 +75,8 @@ impl Build {
         };
         let round = position.round();
         let clocks = services.clocks.clone();
-        let builder = BlockBuilder::new(&services.chain, parent, context, &mesh.keys, clocks)?;
+        let mut builder = BlockBuilder::new(&services.chain, parent, context, &mesh.keys, clocks)?;
+        builder.cancel_runs_when(views.watch_build(round));
         let own_name = mesh.get_own_name(&parent.epoch).unwrap_or(Name::SYSTEM);
         let peers = mesh.list_peers(&parent.epoch);
         services.feedback.begin_stream(mesh, round, &peers);

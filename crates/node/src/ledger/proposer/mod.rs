@@ -1,8 +1,8 @@
 //! Decides when this node drafts, builds, seals or declines a block.
 //!
-//! The next leader starts a draft while the parent is being notarized and stored. No byte of a
-//! draft leaves the node before the engine grants its view. Discarding one therefore reveals no
-//! draw, and each view still has at most one published block.
+//! The next leader starts a draft once it has voted for the parent, so that no run delays that vote.
+//! No byte of a draft leaves the node before the engine grants its view. Discarding one therefore
+//! reveals no draw, and each view still has at most one published block.
 
 mod build;
 #[cfg(test)]
@@ -80,7 +80,7 @@ pub(super) struct Proposer {
     /// `None` on a follower.
     public_key: Option<PublicKey>,
     state: State,
-    /// The latest round that the engine has given to this node.
+    /// The latest round that the engine has given to this node, or that needs no draft.
     granted_round: Round,
 }
 
@@ -105,6 +105,11 @@ impl Proposer {
         };
         self.granted_round = Round::of_view(&view);
         self.state = State::AwaitingParent(turn, draft);
+    }
+
+    /// Drops the draft for `view` that was about to start, and starts no other.
+    pub fn skip_draft(&mut self, view: &ViewContext) {
+        (self.state, self.granted_round) = (State::Idle, Round::of_view(view));
     }
 
     /// Returns the view that the engine has given to this node and that is still unanswered.
@@ -215,7 +220,7 @@ impl Proposer {
         let next_round = round.add_views(1);
         (Round::of_header(&head.header) == round
             && next_round > self.granted_round
-            && round.view > 0
+            && !fork_choice.is_vote_pending()
             && head.header.next_epoch.is_none()
             && head.epoch.get_leader(next_round.view)?.public_key == public_key)
             .then(|| ViewContext {

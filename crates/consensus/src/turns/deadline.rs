@@ -1,0 +1,330 @@
+//! Decides when this producer votes to nullify the current view.
+//!
+//! The transactions of a lost view draw again, and a draw's outcome can decide how long its block
+//! takes to build, send and replay. Short of [`VIEW_TIMEOUT`], no reason to end a view therefore
+//! depends on that time. [`TurnMonitor::find_expiry`] lists them all.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use meterchain_crypto::get_quorum;
+use meterchain_types::timing::{
+    BUILD_START_TIMEOUT, COSTLY_VIEW_DURATION, LATE_VOTE_DELAY, LOCAL_LATE_VOTE_DELAY, SLOT,
+    STATUS_INTERVAL, VIEW_TIMEOUT,
+};
+use meterchain_types::{EpochConfig, Name};
+
+use super::liveness::{Availability, Liveness};
+use super::reputation::{ProducerReport, Reputation, SkipReason};
+
+/// Messages are kept for this many views on either side of the current one.
+const VIEW_WINDOW: u64 = 16;
+
+/// What is known about one view. Producers are named by their index in the epoch.
+#[derive(Default)]
+struct ViewRecord {
+    nullify_voters: BTreeSet<usize>,
+    notarize_times: BTreeMap<usize, SystemTime>,
+    notarization_time: Option<SystemTime>,
+    are_votes_rated: bool,
+    has_proposal: bool,
+    has_block: bool,
+    /// Whether the leader has announced its block, which it does before it executes anything.
+    has_build: bool,
+    /// Whether this producer makes no block for the view, or has refused the leader's.
+    is_refused: bool,
+    /// Whether the block is this producer's own, and too small.
+    is_block_small: bool,
+}
+
+struct Turn {
+    view: u64,
+    leader: usize,
+    entry_time: SystemTime,
+    /// It counts ticks, so a pause of this process does not add to it.
+    age: Duration,
+    /// Set if the leader's reputation ends the view at once.
+    skip_reason: Option<SkipReason>,
+    /// Why and when this producer gave the view up.
+    expiry: Option<(SkipReason, SystemTime)>,
+}
+
+pub(crate) struct TurnMonitor {
+    epoch: Arc<EpochConfig>,
+    fault_bound: usize,
+    pub liveness: Liveness,
+    reputation: Reputation,
+    /// The round trip within which this producer reaches a quorum.
+    quorum_round_trip: Duration,
+    views: BTreeMap<u64, ViewRecord>,
+    turn: Option<Turn>,
+    /// The views that were nullified since the last finalization.
+    lost_view_count: usize,
+    /// Every view up to this one ends at once.
+    last_skipped_view: u64,
+}
+
+impl TurnMonitor {
+    pub fn new(epoch: Arc<EpochConfig>, own_index: usize) -> Self {
+        let producer_count = epoch.producers.len();
+        let fault_bound = producer_count - get_quorum(producer_count);
+        Self {
+            liveness: Liveness::new(producer_count, own_index),
+            reputation: Reputation::new(producer_count, fault_bound),
+            quorum_round_trip: Duration::ZERO,
+            views: BTreeMap::new(),
+            turn: None,
+            lost_view_count: 0,
+            last_skipped_view: 0,
+            epoch,
+            fault_bound,
+        }
+    }
+
+    /// Returns why this producer gives the current view up now, if it does and has not yet.
+    pub fn find_expiry(&self) -> Option<SkipReason> {
+        let turn = self.turn.as_ref().filter(|turn| turn.expiry.is_none())?;
+        let record = &self.views[&turn.view];
+        // A network that is slow as a whole raises this, so its views get the time that they need.
+        let usual_duration = self.reputation.get_usual_duration();
+        let long_duration = 2 * usual_duration;
+        let is_long = turn.age >= long_duration;
+        if turn.view <= self.last_skipped_view {
+            return Some(SkipReason::Declined);
+        }
+        if turn.age >= VIEW_TIMEOUT.max(long_duration) {
+            return Some(SkipReason::Timeout);
+        }
+        let is_awaiting_leader = !(record.has_proposal && record.has_block);
+        if !is_awaiting_leader && record.notarization_time.is_some() && !record.is_refused {
+            return None;
+        }
+        if self.is_rotation_lost() && turn.age < SLOT {
+            return None;
+        }
+        let can_blame_peers = is_long || !self.is_rotation_lost();
+        let is_silent = |index| can_blame_peers && self.liveness.is_silent(index);
+        let start_timeout =
+            BUILD_START_TIMEOUT + self.quorum_round_trip + (usual_duration - SLOT) / 2;
+        let has_started = record.has_build || record.has_proposal;
+        let is_start_overdue = can_blame_peers && !has_started && turn.age >= start_timeout;
+        let has_availability = |index, expected| self.liveness.get_availability(index) == expected;
+        let is_stalled = |index| is_long && has_availability(index, Availability::Stalled);
+        let is_abstaining = |index| has_availability(index, Availability::NotVoting);
+        let has_nullified = |index| record.nullify_voters.contains(&index);
+        // One that abstains will vote soon, so it counts only against a view that is in doubt.
+        let absent_indexes = (0..self.epoch.producers.len()).filter(|&index| {
+            is_silent(index)
+                || has_nullified(index)
+                || is_stalled(index)
+                || is_abstaining(index) && !record.nullify_voters.is_empty()
+        });
+        if is_awaiting_leader && (is_silent(turn.leader) || is_start_overdue) {
+            Some(match turn.age.is_zero() {
+                true => SkipReason::Unreachable,
+                false => SkipReason::Silent,
+            })
+        } else if turn.skip_reason.is_some() {
+            turn.skip_reason
+        } else if record.is_refused
+            || is_awaiting_leader
+                && (is_stalled(turn.leader)
+                    || is_abstaining(turn.leader)
+                    || has_nullified(turn.leader))
+        {
+            Some(SkipReason::Declined)
+        } else {
+            (absent_indexes.count() > self.fault_bound).then_some(SkipReason::PeerVotes)
+        }
+    }
+
+    /// Returns whether every producer has led a view since the last finalization. The leaders are
+    /// then not to blame: none is skipped, views last a slot, and only long ones end for silence.
+    fn is_rotation_lost(&self) -> bool {
+        self.lost_view_count >= self.epoch.producers.len()
+    }
+
+    /// Gives the current view up if [`Self::find_expiry`] has a reason. Returns whether it did.
+    pub fn poll_expiry(&mut self, now: SystemTime) -> bool {
+        let Some((reason, turn)) = self.find_expiry().zip(self.turn.as_mut()) else {
+            return false;
+        };
+        tracing::debug!(view = turn.view, %reason, "ending the view early");
+        turn.expiry = Some((reason, now));
+        true
+    }
+
+    /// Counts one [`STATUS_INTERVAL`].
+    pub fn advance_tick(&mut self) {
+        self.liveness.advance_tick();
+        if let Some(turn) = &mut self.turn {
+            turn.age += STATUS_INTERVAL;
+        }
+    }
+
+    /// Returns the current view and its age.
+    pub fn get_view(&self) -> Option<(u64, Duration)> {
+        self.turn.as_ref().map(|turn| (turn.view, turn.age))
+    }
+
+    /// Ends every view up to `view` at once, whoever leads it.
+    pub fn skip_through(&mut self, view: u64) {
+        self.last_skipped_view = view;
+    }
+
+    pub fn set_quorum_round_trip(&mut self, round_trip: Duration) {
+        self.quorum_round_trip = round_trip;
+    }
+
+    pub fn enter_view(&mut self, view: u64, now: SystemTime) {
+        let Some(leader) = self.epoch.get_leader_index(view) else {
+            return;
+        };
+        let skip_reason = self.find_skip_reason(view, now);
+        if let Some(turn) = self.turn.take() {
+            self.rate_turn(&turn, now);
+        }
+        self.views.retain(|&other, _| other + VIEW_WINDOW >= view);
+        self.views.entry(view).or_default();
+        self.turn = Some(Turn {
+            view,
+            leader,
+            entry_time: now,
+            age: Duration::ZERO,
+            skip_reason,
+            expiry: None,
+        });
+    }
+
+    /// Returns why the leader of `view` is skipped for its reputation. Its draft runs during the
+    /// previous view, so this uses nothing of that one, and the leader can ask before it starts.
+    pub fn find_skip_reason(&mut self, view: u64, now: SystemTime) -> Option<SkipReason> {
+        self.rate_votes(view.saturating_sub(1), now);
+        let leader = self.epoch.get_leader_index(view)?;
+        (self.reputation)
+            .find_skip_reason(leader, view, |index| !self.liveness.is_silent(index))
+            .filter(|_| !self.is_rotation_lost())
+    }
+
+    /// Returns whether `view` is current, and its leader is skipped for its reputation.
+    pub fn is_skipped(&self, view: u64) -> bool {
+        (self.turn.as_ref()).is_some_and(|turn| turn.view == view && turn.skip_reason.is_some())
+    }
+
+    /// Records that `producer`, or else this one, is about to execute a block for `view`.
+    pub fn record_build(&mut self, producer: Option<Name>, view: u64) {
+        if producer.is_none() || producer == self.epoch.get_leader(view).map(|leader| leader.name) {
+            self.update_record(view, |record| record.has_build = true);
+        }
+    }
+
+    /// Records that this producer has a valid block for `view`, or else makes none or refuses the leader's.
+    pub fn record_verdict(&mut self, view: u64, is_valid: bool) {
+        self.update_record(view, |record| match is_valid {
+            true => record.has_block = true,
+            false => record.is_refused = true,
+        });
+    }
+
+    /// Records that the leader's vote for its block has arrived.
+    pub fn record_proposal(&mut self, view: u64) {
+        self.update_record(view, |record| record.has_proposal = true);
+    }
+
+    /// Records that the complete block of `view` has arrived.
+    pub fn record_block(&mut self, view: u64) {
+        self.update_record(view, |record| record.has_block = true);
+    }
+
+    pub fn record_notarize_vote(&mut self, signer: usize, view: u64, now: SystemTime) {
+        self.update_record(view, |record| {
+            record.notarize_times.entry(signer).or_insert(now);
+        });
+    }
+
+    pub fn record_nullify_vote(&mut self, signer: usize, view: u64) {
+        self.update_record(view, |record| {
+            record.nullify_voters.insert(signer);
+        });
+    }
+
+    pub fn record_notarization(&mut self, view: u64, now: SystemTime) {
+        self.update_record(view, |record| {
+            record.has_proposal = true;
+            record.notarization_time.get_or_insert(now);
+        });
+    }
+
+    /// Counts this producer's own turn in `view` as failed, although it made a block.
+    pub fn record_small_block(&mut self, view: u64) {
+        self.update_record(view, |record| record.is_block_small = true);
+    }
+
+    pub fn record_finalization(&mut self) {
+        self.lost_view_count = 0;
+    }
+
+    /// Returns the leader of `view` and why it was skipped, if that is the current view.
+    pub fn record_nullification(&mut self, view: u64) -> Option<(usize, SkipReason)> {
+        self.lost_view_count += 1;
+        let turn = self.turn.as_ref().filter(|turn| turn.view == view)?;
+        let reason = (turn.expiry.map(|(reason, _)| reason)).or_else(|| self.find_expiry());
+        Some((turn.leader, reason.unwrap_or(SkipReason::PeerVotes)))
+    }
+
+    /// Returns whether `index` votes and leads in time, which makes it fit to relay a block.
+    pub fn is_prompt(&self, index: usize) -> bool {
+        self.reputation.is_prompt(index)
+    }
+
+    pub fn create_report(&self, index: usize) -> ProducerReport {
+        let view = self.turn.as_ref().map_or(0, |turn| turn.view);
+        (self.reputation).create_report(index, view, |index| !self.liveness.is_silent(index))
+    }
+
+    fn update_record(&mut self, view: u64, update: impl FnOnce(&mut ViewRecord)) {
+        let current_view = self.turn.as_ref().map_or(view, |turn| turn.view);
+        if view.abs_diff(current_view) <= VIEW_WINDOW {
+            update(self.views.entry(view).or_default());
+        }
+    }
+
+    /// Tells the reputation how `turn` went, which ends `now`.
+    fn rate_turn(&mut self, turn: &Turn, now: SystemTime) {
+        let record = &self.views[&turn.view];
+        let end_time = turn.expiry.map_or(now, |(_, time)| time);
+        let elapsed = end_time.duration_since(turn.entry_time).unwrap_or_default();
+        let duration = elapsed.min(turn.age + STATUS_INTERVAL);
+        let is_notarized = record.notarization_time.is_some();
+        let delay = match is_notarized {
+            true => duration.saturating_sub(self.reputation.get_usual_duration()),
+            false => duration,
+        };
+        if delay > COSTLY_VIEW_DURATION || record.is_block_small {
+            (self.reputation).record_failure(turn.leader, turn.view, delay);
+        } else if is_notarized {
+            self.reputation.record_success(turn.leader);
+        }
+        self.reputation.record_duration(turn.leader, duration);
+    }
+
+    /// Tells the reputation who voted in time for each block before `end_view` whose votes are all due.
+    fn rate_votes(&mut self, end_view: u64, now: SystemTime) {
+        let delay = LATE_VOTE_DELAY.min(LOCAL_LATE_VOTE_DELAY + 2 * self.quorum_round_trip);
+        for (view, record) in self.views.range_mut(..end_view) {
+            if let Some(due_time) = record.notarization_time.map(|time| time + delay)
+                && due_time <= now
+                && !std::mem::replace(&mut record.are_votes_rated, true)
+            {
+                let is_late = |index| {
+                    record
+                        .notarize_times
+                        .get(&index)
+                        .is_none_or(|time| *time > due_time)
+                };
+                self.reputation.record_votes(*view, is_late);
+            }
+        }
+    }
+}

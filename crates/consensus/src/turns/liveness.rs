@@ -1,0 +1,95 @@
+//! Which producers are sending bytes, and what each says about its ability to take part.
+//!
+//! Time is counted in ticks of this process. A late tick counts once, so a pause of this process is
+//! not mistaken for the silence of its peers.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterchain_types::timing::{DISK_TIMEOUT, SILENCE_TIMEOUT, STATUS_INTERVAL};
+
+use crate::status::HEARTBEAT_MS;
+
+/// Whether a producer can lead and vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Availability {
+    /// It can, however long its work takes.
+    Ready,
+    /// It runs no engine for the recipient's epoch.
+    NotVoting,
+    /// One of its disk operations has lasted for [`DISK_TIMEOUT`].
+    Stalled,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Peer {
+    silence: Duration,
+    /// `None` for a producer of release 0.4.0, which reports none and sends only heartbeats.
+    availability: Option<Availability>,
+}
+
+pub(crate) struct Liveness {
+    peers: Vec<Peer>,
+    own_index: usize,
+}
+
+impl Liveness {
+    pub fn new(producer_count: usize, own_index: usize) -> Self {
+        let peers = vec![Peer::default(); producer_count];
+        Self { peers, own_index }
+    }
+
+    pub(super) fn advance_tick(&mut self) {
+        for peer in &mut self.peers {
+            peer.silence = peer.silence.saturating_add(STATUS_INTERVAL);
+        }
+    }
+
+    /// Records bytes from `index`, which need not complete a message.
+    pub fn record_bytes(&mut self, index: usize) {
+        self.peers[index].silence = Duration::ZERO;
+    }
+
+    pub fn record_closed_connection(&mut self, index: usize) {
+        self.peers[index] = Peer {
+            silence: Duration::MAX,
+            availability: None,
+        };
+    }
+
+    pub fn record_availability(&mut self, index: usize, availability: Availability) {
+        self.peers[index].availability = Some(availability);
+    }
+
+    pub(super) fn is_silent(&self, index: usize) -> bool {
+        let peer = &self.peers[index];
+        let timeout = match peer.availability {
+            Some(_) => SILENCE_TIMEOUT,
+            None => SILENCE_TIMEOUT - STATUS_INTERVAL + Duration::from_millis(HEARTBEAT_MS),
+        };
+        index != self.own_index && peer.silence >= timeout
+    }
+
+    pub(super) fn get_availability(&self, index: usize) -> Availability {
+        (self.peers[index].availability).unwrap_or(Availability::Ready)
+    }
+}
+
+/// Notices that one operation is pending at every tick for [`DISK_TIMEOUT`].
+#[derive(Default)]
+pub(super) struct StallDetector {
+    operation_id: Option<u64>,
+    duration: Duration,
+}
+
+impl StallDetector {
+    /// Takes the id of the operation that is pending at this tick. Returns whether it has stalled.
+    pub fn poll_stall(&mut self, operation_id: Option<u64>) -> bool {
+        let previous_id = std::mem::replace(&mut self.operation_id, operation_id);
+        self.duration = match operation_id.is_some() && operation_id == previous_id {
+            true => self.duration + STATUS_INTERVAL,
+            false => Duration::ZERO,
+        };
+        self.duration >= DISK_TIMEOUT
+    }
+}
