@@ -131,6 +131,8 @@ pub(crate) struct Machine {
     pub normal_conditions: Conditions,
     /// Present if time passes within runs, for which the executing task gets a thread.
     pub monitor: Option<Monitor>,
+    /// An abort reaches a task only later, so each task checks this before it runs.
+    pub kill_count: Mutex<u64>,
     cpu_time_ns: Mutex<u64>,
     /// When each [`Resource`] finishes its queued work.
     idle_times: Mutex<[SystemTime; 3]>,
@@ -156,6 +158,7 @@ impl Machine {
             conditions: Mutex::new(conditions.clone()),
             normal_conditions: conditions,
             monitor: None,
+            kill_count: Mutex::default(),
             cpu_time_ns: Mutex::default(),
             idle_times: Mutex::new([SystemTime::UNIX_EPOCH; 3]),
         }

@@ -190,6 +190,7 @@ impl<'a> Cluster<'a> {
         if let Some(process) = service.process.take() {
             service.reported_height = process.status.lock().final_height;
             process.kill(&self.checker);
+            *self.machines[index].kill_count.lock() += 1;
             self.checker.lock().block_logs.remove(&index);
         }
         self.unsent.extend(self.submissions.take_accepted(index));

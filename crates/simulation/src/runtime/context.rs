@@ -94,6 +94,7 @@ impl Spawner for ProcessContext {
             network,
             task_kind,
         } = self;
+        let kill_count = *machine.kill_count.lock();
         inner.spawn(move |inner| {
             let monitor = (machine.monitor.clone()).filter(|_| has_label(&inner, EXECUTING_LABEL));
             let mut task = Box::pin(create_task(Self::new(inner, machine.clone(), network)));
@@ -117,6 +118,9 @@ impl Spawner for ProcessContext {
             };
             let (mut pause, mut waker) = (None, None);
             poll_fn(move |poll_context| {
+                if *machine.kill_count.lock() != kill_count {
+                    return std::task::Poll::Pending;
+                }
                 let waker = waker
                     .get_or_insert_with(|| machine.wake_queue.wrap_waker(poll_context.waker()));
                 let sleep_until = |time| Box::pin(machine.clock.sleep_until(time));
