@@ -115,9 +115,9 @@ impl<A: Application> Reporter for EngineReporter<A> {
             Activity::Notarize(vote) => self.turns.update(|monitor, now| {
                 monitor.record_notarize_vote(vote.signer().into(), view, now)
             }),
-            Activity::Nullify(vote) => self
-                .turns
-                .update(|monitor, _| monitor.record_nullify_vote(vote.signer().into(), view)),
+            Activity::Nullify(vote) => self.turns.update(|monitor, now| {
+                monitor.record_nullify_vote(vote.signer().into(), view, now)
+            }),
             Activity::Finalize(_) => {}
         }
         Feedback::Ok

@@ -41,7 +41,7 @@ pub struct Report {
     pub fingerprint: String,
     /// See [`Counters`].
     pub counters: Counters,
-    /// The time from submission to finality of each transfer of [`Scenario::transfers_per_second`], sorted.
+    /// The time from submission to finality of each transfer of [`Scenario::transfers_per_second`], in the order of finality.
     pub latencies_ms: Vec<u64>,
     /// The producer of each final block, with the time of its finality since genesis.
     pub producers: Vec<(u64, Name)>,
@@ -50,7 +50,9 @@ pub struct Report {
 impl Report {
     /// Returns the latency that `percent` of the transfers did not exceed.
     pub fn get_latency_ms(&self, percent: usize) -> u64 {
-        self.latencies_ms[(self.latencies_ms.len() * percent).div_ceil(100) - 1]
+        let mut latencies_ms = self.latencies_ms.clone();
+        latencies_ms.sort_unstable();
+        latencies_ms[(self.latencies_ms.len() * percent).div_ceil(100) - 1]
     }
 
     /// Returns the counter `name`, or 0.
@@ -89,7 +91,6 @@ pub fn run_scenario(scenario: &Scenario, log_filter: Targets) -> Result<Report, 
         message.unwrap_or("panic without a message").to_owned()
     })?;
     let mut checker = checker.lock();
-    checker.latencies_ms.sort_unstable();
     let draw_counters = checker.draws.take_counters();
     checker.counters.extend(draw_counters);
     Ok(Report {

@@ -25,7 +25,8 @@ const VIEW_WINDOW: u64 = 16;
 #[derive(Default)]
 struct ViewRecord {
     nullify_voters: BTreeSet<usize>,
-    notarize_times: BTreeMap<usize, SystemTime>,
+    /// When each producer's first vote to notarize or nullify arrived.
+    vote_times: BTreeMap<usize, SystemTime>,
     notarization_time: Option<SystemTime>,
     are_votes_rated: bool,
     has_proposal: bool,
@@ -239,13 +240,14 @@ impl TurnMonitor {
 
     pub fn record_notarize_vote(&mut self, signer: usize, view: u64, now: SystemTime) {
         self.update_record(view, |record| {
-            record.notarize_times.entry(signer).or_insert(now);
+            record.vote_times.entry(signer).or_insert(now);
         });
     }
 
-    pub fn record_nullify_vote(&mut self, signer: usize, view: u64) {
+    pub fn record_nullify_vote(&mut self, signer: usize, view: u64, now: SystemTime) {
         self.update_record(view, |record| {
             record.nullify_voters.insert(signer);
+            record.vote_times.entry(signer).or_insert(now);
         });
     }
 
@@ -319,7 +321,7 @@ impl TurnMonitor {
             {
                 let is_late = |index| {
                     record
-                        .notarize_times
+                        .vote_times
                         .get(&index)
                         .is_none_or(|time| *time > due_time)
                 };

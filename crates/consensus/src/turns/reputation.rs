@@ -96,8 +96,7 @@ impl Reputation {
         record.failure_count += 1;
         let backoff = (2_u64.saturating_pow(record.failure_count)).min(MAX_BACKOFF_ROTATIONS);
         let slot_count = delay.div_duration_f64(SLOT) as u64;
-        record.retry_view =
-            view + backoff.max(slot_count * u64::from(record.failure_count)) * rotation_length;
+        record.retry_view = view + backoff * slot_count.max(1) * rotation_length;
     }
 
     pub fn record_duration(&mut self, leader: usize, duration: Duration) {

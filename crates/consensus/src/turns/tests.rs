@@ -207,7 +207,9 @@ fn leader_declines_by_its_status_or_its_vote() {
         );
     }
     let mut fixture = Fixture::new();
-    fixture.monitor.record_nullify_vote(0, fixture.view);
+    fixture
+        .monitor
+        .record_nullify_vote(0, fixture.view, fixture.now);
     assert_eq!(fixture.wait_for_expiry(), (0, SkipReason::Declined));
 }
 
@@ -233,7 +235,9 @@ fn view_ends_once_no_quorum_is_left_unless_it_is_notarized() {
     fixture.advance_ticks(5);
     fixture.set_availability(6..8, Availability::NotVoting);
     assert_eq!(fixture.monitor.find_expiry(), None);
-    fixture.monitor.record_nullify_vote(7, fixture.view);
+    fixture
+        .monitor
+        .record_nullify_vote(7, fixture.view, fixture.now);
     assert_eq!(fixture.monitor.find_expiry(), Some(SkipReason::PeerVotes));
     fixture.set_availability(6..7, Availability::Ready);
     assert_eq!(fixture.monitor.find_expiry(), None);
@@ -329,9 +333,9 @@ fn producer_declines_one_turn_after_a_small_block_and_three_after_the_next() {
 }
 
 #[test]
-fn leader_that_prolongs_its_view_loses_a_turn_for_each_slot_and_more_if_it_repeats_that() {
+fn leader_that_prolongs_its_view_loses_two_turns_for_each_slot_and_twice_that_if_it_repeats_that() {
     let mut fixture = Fixture::new();
-    for expected_rotation_count in [8, 16] {
+    for expected_rotation_count in [16, 32] {
         fixture.advance_ticks(40);
         fixture.finalize_view(&[]);
         let turn_counts = fixture.count_turns(expected_rotation_count - 1, |_| Vec::new());

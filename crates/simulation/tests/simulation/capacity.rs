@@ -38,7 +38,7 @@ fn jump_in_the_delay_skips_no_leader_at_any_load_and_phase() {
         let leaders: Vec<_> = (report
             .producers
             .iter()
-            .filter(|(time_ms, _)| *time_ms > 4_000))
+            .filter(|(time_ms, _)| *time_ms > 3_000))
         .map(|(_, name)| name)
         .collect();
         let latency_ms = report.get_latency_ms(100);
