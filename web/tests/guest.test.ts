@@ -242,6 +242,25 @@ test("a key does not count as saved after a refused download, or with another ke
   await saveScreenshot(page, "game-confirm-key");
 });
 
+test("a guest claims the coins for one chest, unless the chain's contract lacks that action", async () => {
+  const { proxy, page } = await openGame();
+  const { actions } = (await new Client(devnet.urls).loadContract("arcade")).abi;
+  proxy.replacement = {
+    path: /\/abi/,
+    fields: { actions: actions.filter(({ name }) => name !== "claim_coins") },
+  };
+  await page.reload();
+  await clickButton(page, SIGN_UP_LABEL);
+  await getButton(page, "Buy a chest").waitFor();
+  expect(await getButton(page, "Claim your first coins").count()).toBe(0);
+  proxy.replacement = undefined;
+  await page.reload();
+  for (const label of ["Claim your first coins", "Buy a chest", "Open the chest"])
+    await clickButton(page, label);
+  await expectText(getField(page, "Items")).toBe("1");
+  expect(await getButton(page, "Claim your first coins").count()).toBe(0);
+});
+
 test("two tabs that sign up at once create one account", async () => {
   const { page } = await openGame();
   const tabs = [page, await openTab(page.context(), page.url())];

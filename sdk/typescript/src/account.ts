@@ -19,6 +19,7 @@ import type {
   Usage,
   UsageWindow,
 } from "./models.js";
+import { checkRange } from "./ranges.js";
 import { BYTES_32, checkVersion, ED25519_SCHEME, EXTENDED_VERSION, type Transaction } from "./transaction.js";
 import type { ApiRequest } from "./transport.js";
 
@@ -80,7 +81,10 @@ const BASE_TYPE = createStructType("AccountBase", [
   { name: "replaced", type: { list: KEY_TYPE } },
 ]);
 
-/** The arguments of the actions to which {@link attachAccountBase} appends a base. */
+/** The sizes of an observed slot and of an account base. */
+const GUARD_LENGTHS = [8, sha256.outputLen];
+
+/** The arguments of the actions to which one of those is appended. */
 const KEY_CHANGE_TYPES = new Map<string, AbiType>([
   ["add_key", KEY_TYPE],
   ["remove_key", BYTES_32],
@@ -97,6 +101,7 @@ export function getAccountPath(name: string): string {
 }
 
 export function createAccountRequest(name: string, { requiredUs, sponsor }: AccountOptions = {}): ApiRequest {
+  if (requiredUs !== undefined) parseValue("u64", requiredUs, "requiredUs");
   return { path: getAccountPath(name), query: { required_us: requiredUs, sponsor } };
 }
 
@@ -176,7 +181,17 @@ type KeyState = Pick<
   "name" | "keys" | "threshold" | "revocation_count" | "recovery_count" | "revoked_key_count" | "revoked_keys"
 >;
 
-/** Makes `action` fail as `stale_account_change` if it would undo a later change of `current`. */
+/** Makes `action` fail as `stale_account_change` if it would undo a change after `slot`. It needs protocol version 5. */
+export function attachObservedSlot({ contract, action, args, encodedArgs }: Action, slot: number): Action {
+  return {
+    contract,
+    action,
+    args: { ...(args as object), observed_slot: slot },
+    encodedArgs: concatBytes(encodedArgs, encodeValue("u64", slot)),
+  };
+}
+
+/** Like {@link attachObservedSlot} for protocol version 4, where the change names a hash of `current`. */
 export function attachAccountBase(
   { keyChange, ...action }: Action,
   sender: string,
@@ -199,14 +214,14 @@ function encodeAdditionBase(keys: AccountKey[], sender: string, current: KeyStat
   const replaced = current.keys.filter(({ public_key }) => newKeys.includes(public_key)).map(convertKey);
   if (sender !== current.name) {
     // A recovery does not depend on the keys that a thief can change.
-    const revokedKeys = (current.revoked_keys ?? []).filter((key) => newKeys.includes(key));
-    const authority = { threshold: revokedKeys.length, keys: [], count: BigInt(current.recovery_count ?? 0) };
+    const revokedKeys = current.revoked_keys.filter((key) => newKeys.includes(key));
+    const authority = { threshold: revokedKeys.length, keys: [], count: BigInt(current.recovery_count) };
     return encodeValue(BASE_TYPE, { authority, replaced }, "account");
   }
   const authority = {
     threshold: current.threshold,
     keys: current.keys.filter(({ scope }) => scope === "full").map(convertKey),
-    count: BigInt(current.revocation_count ?? 0),
+    count: BigInt(current.revocation_count),
   };
   const content = encodeValue(BASE_TYPE, { authority, replaced }, "account");
   if (keys.every(({ scope }) => scope === "full")) return content;
@@ -214,7 +229,7 @@ function encodeAdditionBase(keys: AccountKey[], sender: string, current: KeyStat
 }
 
 function encodeRevokedKeyCount(current: KeyState): Uint8Array {
-  return encodeValue("u64", BigInt(current.revoked_key_count ?? 0), "account");
+  return encodeValue("u64", BigInt(current.revoked_key_count), "account");
 }
 
 /** Returns whether a change between two states of an account can have revoked the session key `publicKey`. */
@@ -223,8 +238,8 @@ export function mayHaveRevokedKey(
   current: Json<Account>,
   publicKey: string,
 ): boolean {
-  const removalCount = (current.revoked_key_count ?? 0) - (previous.revoked_key_count ?? 0);
-  const removedKeys = (current.revoked_keys ?? []).slice(0, removalCount);
+  const removalCount = current.revoked_key_count - previous.revoked_key_count;
+  const removedKeys = current.revoked_keys.slice(0, removalCount);
   return (
     current.revocation_count !== previous.revocation_count ||
     removedKeys.length !== removalCount ||
@@ -232,22 +247,23 @@ export function mayHaveRevokedKey(
   );
 }
 
-/** Returns the arguments without what {@link attachAccountBase} has appended, which differs between identical calls. */
-export function removeAccountBase({
+/** Returns the arguments without an observed slot or an account base, which differ between identical calls. */
+export function removeChangeGuard({
   contract,
   action,
   args,
 }: Pick<Transaction, "contract" | "action" | "args">): Uint8Array {
   const type = KEY_CHANGE_TYPES.get(action);
   if (contract !== "system" || !type) return args;
-  const prefix = args.subarray(0, -sha256.outputLen);
-  try {
-    decodeValue(type, prefix);
-    return prefix;
-  } catch {
-    // No proper prefix of an encoding is itself one.
-    return args;
+  for (const length of GUARD_LENGTHS) {
+    try {
+      decodeValue(type, args.subarray(0, -length));
+      return args.subarray(0, -length);
+    } catch {
+      // No proper prefix of an encoding is itself one.
+    }
   }
+  return args;
 }
 
 function convertAccountKey(key: AccountKey): AccountKey {
@@ -265,6 +281,7 @@ export function computeUsage(
   slot: number,
   parameters: Pick<ChainParameters, "window_slots" | "precision">,
 ): Usage {
+  checkRange("count", { slot });
   if (slot < window.last_charged_slot)
     throw new RangeError(`slot ${slot} precedes last_charged_slot ${window.last_charged_slot}`);
   const precision = BigInt(parameters.precision);

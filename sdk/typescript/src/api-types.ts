@@ -30,14 +30,14 @@ export interface components {
        * Format: uint64
        * @description The number of its deployments since protocol version 4.
        */
-      deployment_count?: number;
+      deployment_count: number;
       /**
        * Format: uint64
        * @description The height that the answer was read at.
        */
       height: number;
       /** @description Whether the account's transactions are refused. */
-      is_banned?: boolean;
+      is_banned: boolean;
       /** @description The full and session keys. */
       keys: components["schemas"]["AccountKey"][];
       /** @description The account's name. */
@@ -46,28 +46,28 @@ export interface components {
        * Format: uint64
        * @description The number of actions since protocol version 4 that paused or resumed its contract.
        */
-      pause_count?: number;
+      pause_count: number;
       /** @description Present with `proof=true`. */
       proof?: components["schemas"]["Proof"];
       /**
        * Format: uint64
        * @description How many of them were recoveries by another account.
        */
-      recovery_count?: number;
+      recovery_count: number;
       /** @description The parts of `revocation_count` that concern its allowance, quota, right to deploy, role, ban and sponsorship. */
-      restriction_counts?: number[];
+      restriction_counts: number[];
       /**
        * Format: uint64
        * @description The number of actions since protocol version 4 that could take a full key or a right from the account.
        */
-      revocation_count?: number;
+      revocation_count: number;
       /**
        * Format: uint64
        * @description The number of keys that were removed from it since protocol version 4.
        */
-      revoked_key_count?: number;
+      revoked_key_count: number;
       /** @description The latest 32 keys that were removed since protocol version 4, newest first. */
-      revoked_keys?: components["schemas"]["Hash"][];
+      revoked_keys: components["schemas"]["Hash"][];
       /** @description The rights that the operator has delegated to the account. */
       role?: components["schemas"]["RoleInfo"];
       /**
@@ -90,7 +90,7 @@ export interface components {
        * Format: uint64
        * @description The resource charges that earlier bills could not cover, which the next bills collect.
        */
-      unpaid_us?: number;
+      unpaid_us: number;
     };
     /** @description One of an account's keys. */
     AccountKey: {
@@ -295,6 +295,11 @@ export interface components {
        * @description The epoch of the next block.
        */
       epoch: number;
+      /**
+       * Format: int32
+       * @description The number of the latest recovery on the node's branch, or 0.
+       */
+      incarnation?: number;
       /** @description Whether the chain allows publicly derivable keys. */
       is_devnet: boolean;
       next_epoch: components["schemas"]["Epoch"] | null;
@@ -349,6 +354,11 @@ export interface components {
            * @description The first block. The default is the next final one.
            */
           from_height?: number | null;
+          /**
+           * Format: int32
+           * @description The incarnation in which the client saw `after`, or the blocks before `from_height`.
+           */
+          incarnation?: number | null;
           receipts?: components["schemas"]["ReceiptDetail"] | null;
           sender?: components["schemas"]["Name"] | null;
           /** @description Omits the blocks that have no matching receipt. The default is false. */
@@ -399,7 +409,7 @@ export interface components {
        */
       height: number;
       /** @description Whether its calls are refused. Its tables stay readable. */
-      is_paused?: boolean;
+      is_paused: boolean;
       /** @description The contract's name. */
       name: components["schemas"]["Name"];
       /**
@@ -508,11 +518,8 @@ export interface components {
       data_hex?: components["schemas"]["Hex"];
       /** @description The event's name. */
       name: components["schemas"]["Name"];
-      /**
-       * @description The values of its topic fields, as the filter `topic` takes them. Release 0.3.0 omits an empty
-       *     list, and release 0.2.0 every list.
-       */
-      topics?: string[];
+      /** @description The values of its topic fields, as the filter `topic` takes them. */
+      topics: string[];
     };
     /** @description A call after a draw that failed. It wrote nothing, and from protocol version 3 on it stays owed. */
     FailedCall: {
@@ -530,7 +537,7 @@ export interface components {
     Freshness: {
       /**
        * Format: uint64
-       * @description Its age, by the node's monotonic clock.
+       * @description Its age, by the node's boot clock.
        */
       age_ms: number;
       /**
@@ -538,6 +545,11 @@ export interface components {
        * @description The height of the latest final block.
        */
       height: number;
+      /**
+       * Format: int32
+       * @description The number of the latest recovery on the node's branch, or 0.
+       */
+      incarnation?: number;
       /** @description Whether that block may be far behind the chain's latest, or the chain has halted. */
       stale: boolean;
     };
@@ -585,7 +597,7 @@ export interface components {
     NodeStatus: {
       /**
        * Format: uint64
-       * @description The age of the latest final block, by the node's monotonic clock.
+       * @description The age of the latest final block, by the node's boot clock.
        */
       age_ms: number;
       /** @description The id that signatures cover. */
@@ -608,7 +620,12 @@ export interface components {
        */
       first_height: number;
       /** @description Whether the node applies no more blocks, because a certificate contradicts its replay or its chain. */
-      has_diverged?: boolean;
+      has_diverged: boolean;
+      /**
+       * Format: int32
+       * @description The number of the latest recovery on the node's branch, or 0.
+       */
+      incarnation?: number;
       /**
        * Format: int32
        * @description The newest protocol version that the node implements.
@@ -622,6 +639,11 @@ export interface components {
        */
       pending_count: number;
       producer_key: components["schemas"]["Hash"] | null;
+      /**
+       * Format: int32
+       * @description The version of the rules for the next block. Release 0.4.0 omits it.
+       */
+      protocol_version?: number;
       reachable_peers?: components["schemas"]["ReachablePeers"] | null;
       /** @description Whether the node has caught up and is not stale. */
       ready: boolean;
@@ -730,7 +752,7 @@ export interface components {
     ReachablePeers: {
       /**
        * @description The producer key that answers at each address that accepts connections, by the peer's name. It is
-       *     null for another program, and for a release up to 0.3.0. A peer without a shared network key is absent.
+       *     null for another program. A peer without a shared network key is absent.
        */
       keys: {
         [key: string]: string | null;
@@ -760,7 +782,7 @@ export interface components {
        * Format: int32
        * @description The keys that count as disk reads. 0 in protocol version 1.
        */
-      cold_key_count?: number;
+      cold_key_count: number;
       /** @description The called contract. */
       contract: components["schemas"]["Name"];
       /**
@@ -788,6 +810,11 @@ export interface components {
       height: number;
       /** @description The transaction's id. */
       id: components["schemas"]["Hash"];
+      /**
+       * Format: int32
+       * @description The incarnation that the transaction names, in format 3.
+       */
+      incarnation?: number;
       /** @description What the contract read from the producer, in order. */
       inputs: components["schemas"]["RecordedInput"][];
       /**
@@ -801,7 +828,7 @@ export interface components {
        * Format: int32
        * @description The charge for bytes, cold keys and compilation, which is the lowest bill. 0 in protocol version 1.
        */
-      resource_us?: number;
+      resource_us: number;
       /** @description The return value. Null if there is none, or if `return_value_hex` is present. */
       return_value: unknown;
       /** @description The bytes of a return value that does not match the ABI. */
@@ -906,7 +933,7 @@ export interface components {
       | {
           /**
            * Format: uint64
-           * @description The age of that block, by the node's monotonic clock.
+           * @description The age of that block, by the node's boot clock.
            */
           age_ms: number;
           /** @description The id that signatures cover. */
@@ -917,10 +944,15 @@ export interface components {
            */
           height: number;
           /**
-           * @description Whether a follower's parent, or a producer's peers, answer. A late block then means a
-           *     missed slot rather than a partition. Release 0.3.0 omits it.
+           * Format: int32
+           * @description The number of the latest recovery on the node's branch, or 0.
            */
-          is_connected?: boolean;
+          incarnation?: number;
+          /**
+           * @description Whether a follower's parent, or a producer's peers, answer. A late block then means a
+           *     missed slot rather than a partition.
+           */
+          is_connected: boolean;
           /**
            * Format: int32
            * @description The version of the rules in force.
@@ -1052,7 +1084,7 @@ export interface components {
     SocketStatus: {
       /**
        * Format: uint64
-       * @description The age of that block, by the node's monotonic clock.
+       * @description The age of that block, by the node's boot clock.
        */
       age_ms: number;
       /** @description The id that signatures cover. */
@@ -1063,10 +1095,15 @@ export interface components {
        */
       height: number;
       /**
-       * @description Whether a follower's parent, or a producer's peers, answer. A late block then means a
-       *     missed slot rather than a partition. Release 0.3.0 omits it.
+       * Format: int32
+       * @description The number of the latest recovery on the node's branch, or 0.
        */
-      is_connected?: boolean;
+      incarnation?: number;
+      /**
+       * @description Whether a follower's parent, or a producer's peers, answer. A late block then means a
+       *     missed slot rather than a partition.
+       */
+      is_connected: boolean;
       /**
        * Format: int32
        * @description The version of the rules in force.
@@ -1111,6 +1148,11 @@ export interface components {
        * @description The first block. The default is the next final one.
        */
       from_height?: number | null;
+      /**
+       * Format: int32
+       * @description The incarnation in which the client saw `after`, or the blocks before `from_height`.
+       */
+      incarnation?: number | null;
       receipts?: components["schemas"]["ReceiptDetail"] | null;
       sender?: components["schemas"]["Name"] | null;
       /** @description Omits the blocks that have no matching receipt. The default is false. */

@@ -5,6 +5,7 @@ import type { Abi } from "./abi/schema.js";
 import {
   type AccountOptions,
   attachAccountBase,
+  attachObservedSlot,
   createAccountRequest,
   createAddKeyAction,
   getAccountPath,
@@ -45,6 +46,7 @@ import { type CallContext, Outbox } from "./outbox/outbox.js";
 import type { TransactionWatcher } from "./outbox/watcher.js";
 import {
   type Call,
+  checkSendOptions,
   countSlots,
   createSimulationRequest,
   DEFAULT_LIFETIME_SECONDS,
@@ -54,13 +56,14 @@ import {
   type SendOptions,
 } from "./planner.js";
 import { type StateRootSource, verifyAccountProof } from "./proof.js";
+import { checkRange } from "./ranges.js";
 import { hasHexField, reloadReceipt } from "./receipts.js";
-import type { Head } from "./socket.js";
 import {
   createBranchError,
   isStaleRangeError,
   type ReceiptFilter,
   streamBlocks,
+  type StreamOrigin,
   type SubscriptionOptions,
 } from "./subscription.js";
 import { formatTopic, type TopicValue } from "./topics.js";
@@ -78,12 +81,22 @@ import {
 } from "./transport.js";
 
 const FIRST_ACCOUNT_BASE_PROTOCOL_VERSION = 4;
+const FIRST_OBSERVED_SLOT_PROTOCOL_VERSION = 5;
+/** A ready node is a few seconds behind at most, so a saved block this far ahead is of another branch. */
+const MAX_READY_LAG_SLOTS = 120;
 const MAX_SESSION_ATTEMPTS = 5;
 const DEFAULT_SESSION_SECONDS = 3_600;
 /** A node sends hex after 32 MiB of decoded values in one response. A character has up to 3 bytes. */
 const MIN_TRUNCATED_LENGTH = (32 * 2 ** 20) / 3;
 /** A transaction's id, and the index of the call. */
 const CALL_ID_TYPE = { array: { element: "u8", length: 33 } } as const;
+
+export interface SessionOptions extends Pick<SendOptions, "sponsor"> {
+  /** A stored key to renew. The default is a new one. */
+  key?: SecretKey;
+  /** The default is an hour. */
+  durationSeconds?: number;
+}
 
 /** A client of one chain. Each read reflects every earlier read, receipt and streamed block. */
 export class Client {
@@ -202,23 +215,8 @@ export class Client {
         const page = await requestPage(result.next_cursor);
         result = { ...page, height: result.height, totals: mergeTotals([...result.totals, ...page.totals]) };
       }
-      await this.#checkRangeStart(result.first_height, filter.from);
       return result;
     });
-  }
-
-  /** Throws unless the blocks from `first_height` cover the time `from`. A node of release 0.2.0 does not check that. */
-  async #checkRangeStart(first_height: number, from: Date | undefined): Promise<void> {
-    if (first_height === 0) return;
-    if (from) {
-      const [{ slot }, chain] = await Promise.all([
-        this.getBlockSummary(first_height),
-        this.#planner.getCachedChain(),
-      ]);
-      if (Math.ceil((from.getTime() * 1_000) / chain.parameters.slot_duration_us) >= slot) return;
-    }
-    const message = `the range needs blocks before height ${first_height}, and no node has them`;
-    throw new ApiError({ code: "history_unavailable", message, retryable: false, details: { first_height } });
   }
 
   /** Describes the call after a draw whose id is `id`. It needs protocol version 3, like the next two methods. */
@@ -285,8 +283,10 @@ export class Client {
   async createSession(
     owner: Signer,
     contract: string,
-    { key = SecretKey.generate(), durationSeconds = DEFAULT_SESSION_SECONDS } = {},
+    { key: storedKey, durationSeconds = DEFAULT_SESSION_SECONDS, sponsor }: SessionOptions = {},
   ): Promise<{ account: string; keys: [SecretKey] }> {
+    checkRange("duration", { durationSeconds });
+    const key = storedKey ?? SecretKey.generate();
     const checkContract = (otherContract = contract) => {
       if (otherContract === contract) return;
       const message = `key ${key.publicKey} has a session with ${otherContract}; use another key for ${contract}`;
@@ -314,9 +314,11 @@ export class Client {
         contract,
         expiry_slot: account.slot + countSlots(await this.#planner.getCachedChain(), durationSeconds),
       };
+      if (!Number.isSafeInteger(session.expiry_slot))
+        throw new RangeError(`durationSeconds: ${durationSeconds} gives an expiry_slot above 2^53 - 1`);
       const action = createAddKeyAction({ public_key: key.publicKey, scope: { session } });
       try {
-        await this.sendAction(owner, action).catch((error: unknown) => {
+        await this.sendAction(owner, action, { sponsor }).catch((error: unknown) => {
           if (!(error instanceof PendingTransactionError)) throw error;
           // Another tab is adding the same key with the same expiry.
           return this.submitTransaction(error.transaction);
@@ -324,8 +326,13 @@ export class Client {
       } catch (error) {
         if (!(error instanceof MeterchainError && error.code === "stale_account_change")) throw error;
         const current = await readAccount();
-        if (mayHaveRevokedKey(account, current, key.publicKey)) throw error;
         const expirySlot = findSession(current)?.expiry_slot;
+        // From that version on an account lists no removals, but only a key that others know can have been removed.
+        const mayBeRevoked =
+          (await this.#planner.getCachedChain()).protocol_version >= FIRST_OBSERVED_SLOT_PROTOCOL_VERSION
+            ? storedKey !== undefined && expirySlot === undefined
+            : mayHaveRevokedKey(account, current, key.publicKey);
+        if (mayBeRevoked) throw error;
         const isChanged =
           expirySlot === undefined ? wasActive : expirySlot !== findSession(account)?.expiry_slot;
         // A concurrent change of this session counts as the later one, so it is never overwritten.
@@ -360,6 +367,7 @@ export class Client {
    * From protocol version 2 on, the chain also refuses the result after a later, incompatible upgrade.
    */
   async signAction(signer: Signer, action: Action, options: SendOptions = {}): Promise<SignedTransaction> {
+    checkSendOptions(options);
     if (action.keyChange) action = await this.#bindKeyChange(signer, action);
     const { transaction } = await this.#planner.requestPlan({ ...options, sender: signer.account, action });
     const { chain_id } = await this.#planner.getCachedChain();
@@ -375,6 +383,7 @@ export class Client {
    * `PendingTransactionError` while an identical action, from before a reload or from another tab, is undecided.
    */
   async sendAction(signer: Signer, action: Action, options: SendOptions = {}): Promise<Receipt> {
+    checkSendOptions(options);
     return this.#outbox.runCall(
       createIntent(signer, action),
       async () => (await this.#planner.getCachedChain()).chain_id,
@@ -388,10 +397,13 @@ export class Client {
 
   /** Keeps a change of keys that stays pending from undoing a later one. */
   async #bindKeyChange(signer: Signer, action: Action): Promise<Action> {
-    if ((await this.getChain()).protocol_version < FIRST_ACCOUNT_BASE_PROTOCOL_VERSION) return action;
+    const { protocol_version } = await this.getChain();
+    if (protocol_version < FIRST_ACCOUNT_BASE_PROTOCOL_VERSION) return action;
     const path = getAccountPath(action.keyChange?.account ?? signer.account);
     const account = await this.#transport.requestAnyNode<Json<Account>>({ path }, CURRENT);
-    return attachAccountBase(action, signer.account, account);
+    return protocol_version >= FIRST_OBSERVED_SLOT_PROTOCOL_VERSION
+      ? attachObservedSlot(action, account.slot)
+      : attachAccountBase(action, signer.account, account);
   }
 
   async #sendCall(context: CallContext, { keys }: Signer, call: Call): Promise<Receipt> {
@@ -416,7 +428,8 @@ export class Client {
         const outcome = submission.getOutcome();
         if (!(outcome instanceof MeterchainError)) this.#planner.recordReceipt(plan, outcome);
         else if (outcome.code === "abi_mismatch") throw new AbiError(outcome.message, { cause: outcome });
-        const hasExpired = outcome instanceof MeterchainError && outcome.code === "expired";
+        const hasExpired =
+          outcome instanceof MeterchainError && ["expired", "wrong_incarnation"].includes(outcome.code);
         if (isEstimate && submission.refusalScope && isEstimateRefusal(plan, outcome as ApiError))
           original ??= signed;
         else if ((hasEarlierExpiry && hasExpired) || (isEstimate && needsReplacement(plan, outcome)))
@@ -442,6 +455,7 @@ export class Client {
     transactions: readonly SignedTransaction[],
     { timeoutMs = this.#computeTimeoutMs() } = {},
   ): Promise<(Receipt | MeterchainError)[]> {
+    checkRange("timeout", { timeoutMs });
     const outcomes = await this.#outbox.submitBatch(transactions, timeoutMs);
     for (const outcome of outcomes)
       if (!(outcome instanceof MeterchainError)) this.#planner.recordCharge(outcome, outcome.charged_us);
@@ -484,27 +498,38 @@ export class Client {
     query: QueryParameters,
     options: SubscriptionOptions,
   ): AsyncGenerator<B> {
-    const { after, toHeight, signal } = options;
+    const { after, signal } = options;
     if (after && ![after.height, after.slot].every(Number.isSafeInteger))
       throw new RangeError(`after: expected the numbers height and slot, got ${formatJson(after)}`);
-    const fromHeight =
-      options.fromHeight ??
-      (after?.height ?? (await this.#retryRequest(() => this.#getReadyStatus(signal), signal)).final_height) +
-        1;
-    parseValue("u64", fromHeight, "fromHeight");
-    const checkpoint =
-      after && (await this.#retryRequest(() => this.#loadCheckpoint(after, signal), signal, toHeight));
-    yield* streamBlocks<B>(this.#transport, query, { ...options, fromHeight }, checkpoint);
+    const parseHeight = (name: string, height: number | undefined) =>
+      height === undefined ? undefined : Number(parseValue("u64", height, name));
+    const toHeight = options.toHeight === Infinity ? undefined : parseHeight("toHeight", options.toHeight);
+    let fromHeight = parseHeight("fromHeight", options.fromHeight) ?? (after && after.height + 1);
+    let origin: StreamOrigin | undefined;
+    if (after) {
+      const block = await this.#retryRequest(() => this.#loadCheckpoint(after, signal), signal, toHeight);
+      origin = { block, incarnation: this.#transport.getIncarnation() };
+    }
+    if (fromHeight === undefined) {
+      fromHeight = (await this.#retryRequest(() => this.#getReadyStatus(signal), signal)).final_height + 1;
+      origin = { incarnation: this.#transport.getIncarnation() };
+    }
+    yield* streamBlocks<B>(this.#transport, query, { fromHeight, toHeight, signal }, origin);
   }
 
-  /** Returns the block at `height`. Throws `branch_abandoned` unless it has `slot`, which no recovery reuses. */
-  async #loadCheckpoint({ height, slot }: Head, signal: AbortSignal | undefined): Promise<BlockSummary> {
+  /** Returns the block at `height`. Throws `branch_abandoned` unless it has `slot`. */
+  async #loadCheckpoint(
+    { height, slot }: Pick<BlockSummary, "height" | "slot">,
+    signal: AbortSignal | undefined,
+  ): Promise<BlockSummary> {
     const request = { path: getBlockPath(height), query: { receipts: "none" }, signal };
     const status = await this.#transport.requestAnyNode<Json<NodeStatus>>(
       { path: "v1/status", signal },
       UNORDERED,
     );
-    if (status.final_height >= height || status.final_slot < slot) {
+    const maxLagSlots = this.#transport.getIncarnation() > 0 ? MAX_READY_LAG_SLOTS : Infinity;
+    const mayFollow = status.final_slot < slot && slot - status.final_slot <= maxLagSlots;
+    if (status.final_height >= height || mayFollow) {
       const block = await this.#transport.requestAnyNode<BlockSummary>(request, IMMUTABLE);
       if (block.slot === slot) return block;
     }

@@ -18,11 +18,12 @@ import {
 } from "./abi/schema.js";
 import type { Client } from "./client.js";
 import type { DeploymentCache } from "./deployments.js";
-import { AbiError, ApiError, ExecutionError, MeterchainError, UndecodableResultError } from "./errors.js";
+import { AbiError, ApiError, ExecutionError, UndecodableResultError } from "./errors.js";
 import type { Signer } from "./keys.js";
 import type { Action, FailedCall, Proof, Receipt } from "./models.js";
 import type { SendOptions } from "./planner.js";
 import { type StateRootSource, verifyRowProof } from "./proof.js";
+import { checkRange } from "./ranges.js";
 import type { SubscriptionOptions } from "./subscription.js";
 import { formatTopic, type TopicValue } from "./topics.js";
 import { type Transport, UNORDERED } from "./transport.js";
@@ -148,7 +149,7 @@ export class Contract<A extends Abi = Abi> {
     const topicText = formatTopic(topic);
     return receipt.events
       .filter(({ contract, name }) => contract === this.name && name === event)
-      .filter((candidate) => topicText === undefined || hasTopic(candidate, topicText))
+      .filter((candidate) => topicText === undefined || candidate.topics.includes(topicText))
       .map(
         ({ data, data_hex }) =>
           parseField(type, data, data_hex, `${event} at height ${receipt.height}`) as EventData<A, Name>,
@@ -162,12 +163,8 @@ export class Contract<A extends Abi = Abi> {
   ): AsyncGenerator<{ data: EventData<A, Name>; receipt: Receipt }> {
     getDeclaration(this.abi, "events", event);
     for await (const block of this.#client.subscribeBlocks({ ...options, contract: this.name, event })) {
-      for (const receipt of block.transactions) {
-        // A node that filters by topic omits only an empty list of topics.
-        const events = receipt.events.map((candidate) => ({ topics: [], ...candidate }));
-        for (const data of this.getEvents({ ...receipt, events }, event, options.topic))
-          yield { data, receipt };
-      }
+      for (const receipt of block.transactions)
+        for (const data of this.getEvents(receipt, event, options.topic)) yield { data, receipt };
     }
   }
 
@@ -206,6 +203,7 @@ export class Contract<A extends Abi = Abi> {
     tableName: Name,
     { prefix, after, limit = Infinity }: RowRange<A, Name> = {},
   ): AsyncGenerator<Row<A, Name>> {
+    checkRange("bound", { limit });
     const table = getDeclaration(this.abi, "tables", tableName);
     const prefixText = formatKeyParts(table, parseKeyParts(table, prefix ?? [], false));
     let cursor: string | null | undefined = after && hex.encode(encodeRowKey(table, after));
@@ -276,21 +274,6 @@ function parseField(type: AbiType, value: unknown, undecodedHex: string | undefi
   if (undecodedHex !== undefined)
     throw new AbiError(`${path}: the stored bytes do not match the contract's ABI`);
   return parseValue(type, value, path);
-}
-
-/** Release 0.2.0 sends no topics, and 0.3.0 no empty list. Then only data without `topic` rules out a match. */
-function hasTopic({ name, data, topics }: Receipt["events"][number], topic: string): boolean {
-  if (topics) return topics.includes(topic);
-  if (
-    !Object.values(data ?? {})
-      .flat(Infinity)
-      .some((value) => String(value) === topic)
-  )
-    return false;
-  throw new MeterchainError(
-    "unsupported_version",
-    `the node has sent no topics for the event ${name}; read the receipt from a node of the current release`,
-  );
 }
 
 function formatKeyParts(table: AbiTable, parts: unknown[]): string {

@@ -63,12 +63,16 @@ export class DeploymentCache {
     return !isPaused && latest?.lastSlot === lastSlot && latest.activationSlot === activationSlot;
   }
 
+  removeDeployments(): void {
+    this.#deployments.clear();
+  }
+
   removeDeployment(contract: string): void {
     this.#deployments.delete(contract);
   }
 }
 
-function readDeploymentState({ height, slot, versions, is_paused = false }: Json<ContractInfo>) {
+function readDeploymentState({ height, slot, versions, is_paused }: Json<ContractInfo>) {
   const activationSlots = versions
     .map((version) => version.activation_slot)
     .sort((left, right) => left - right);

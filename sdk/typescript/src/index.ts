@@ -4,7 +4,7 @@ export { computeFingerprint } from "./abi/fingerprint.js";
 export { formatJson, isName, parseValue } from "./abi/parse.js";
 export type { Abi, AbiField, AbiTable, AbiType, AbiValue, AbiVariant } from "./abi/schema.js";
 export { computeUsage, createAddKeyAction, createRemoveKeyAction, createSetKeysAction } from "./account.js";
-export { Client } from "./client.js";
+export { Client, type SessionOptions } from "./client.js";
 export type { ActionArgs, ActionResult, Contract, EventData, Row, RowRange, RowValue } from "./contract.js";
 export * from "./errors.js";
 export { formatPublicKey, parsePublicKey, SecretKey, type Signer, type SigningKey } from "./keys.js";

@@ -55,8 +55,9 @@ export type Usage = Pick<Account["cpu"], "used_us" | "available_us">;
 /** The fields of an account that the client decodes from a proof. */
 export interface AccountRecord extends Pick<
   Account,
-  "keys" | "threshold" | "can_deploy" | "is_banned" | "storage_quota_bytes"
+  "keys" | "threshold" | "can_deploy" | "storage_quota_bytes"
 > {
+  is_banned?: boolean;
   cpu: UsageWindow;
 }
 

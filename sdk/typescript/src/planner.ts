@@ -27,6 +27,7 @@ import {
   isAdmissible,
   loadAccounts,
 } from "./preflight.js";
+import { checkRange } from "./ranges.js";
 import { SlotClock } from "./slot-clock.js";
 import { raceTimeout } from "./timers.js";
 import type { Transaction } from "./transaction.js";
@@ -36,6 +37,7 @@ export const DEFAULT_LIFETIME_SECONDS = 60;
 /** With fewer slots than this before an upgrade, a transaction is signed after the upgrade. */
 const MIN_SLOTS_BEFORE_UPGRADE = 4;
 const FIRST_FINGERPRINT_PROTOCOL_VERSION = 2;
+const FIRST_INCARNATION_PROTOCOL_VERSION = 5;
 /** Bounds the memory of a client that signs for many accounts. */
 const MAX_PROFILE_COUNT = 100_000;
 const PENDING_LIMIT_DIVISOR = 8;
@@ -59,6 +61,11 @@ export interface SendOptions {
   sponsor?: string | undefined;
 }
 
+export function checkSendOptions({ maxCpuUs, lifetimeSeconds }: SendOptions): void {
+  if (maxCpuUs !== undefined) parseValue("u64", maxCpuUs, "maxCpuUs");
+  checkRange("duration", { lifetimeSeconds });
+}
+
 export interface Call extends SendOptions {
   sender: string;
   action: Action;
@@ -80,7 +87,7 @@ export class Planner {
   readonly #client: Client;
   readonly #transport: Transport;
   readonly #deployments: DeploymentCache;
-  readonly #clock = new SlotClock();
+  #clock = new SlotClock();
   /** Each deployment has its own ABI object, so an upgrade discards the profiles. */
   readonly #profiles = new WeakMap<Abi, Map<string, CpuProfile>>();
   readonly #allowances = new Map<string, AllowanceEstimate>();
@@ -90,6 +97,8 @@ export class Planner {
   #answeredCheckCount = 0;
   /** Only the fields that rarely change are read from this, and `protocol_version`, which never falls. */
   #chain: ChainInfo | undefined;
+  /** The incarnation in which the chain, the clock, the allowances and the deployments were read. */
+  #incarnation = 0;
 
   constructor(client: Client, transport: Transport, deployments: DeploymentCache) {
     this.#client = client;
@@ -98,11 +107,24 @@ export class Planner {
   }
 
   async loadChain(options?: ReadOptions<ChainInfo>): Promise<ChainInfo> {
-    return (this.#chain = await this.#transport.requestAnyNode<ChainInfo>({ path: "v1/chain" }, options));
+    const chain = await this.#transport.requestAnyNode<ChainInfo>({ path: "v1/chain" }, options);
+    this.#discardAbandonedState();
+    return (this.#chain = chain);
   }
 
   #findCurrentChain(): ChainInfo | undefined {
+    this.#discardAbandonedState();
     return this.#chain && this.#chain.epoch < this.#transport.getLatestEpoch() ? undefined : this.#chain;
+  }
+
+  /** An abandoned branch can have later slots, other parameters and other contracts. */
+  #discardAbandonedState(): void {
+    if (this.#incarnation === this.#transport.getIncarnation()) return;
+    this.#incarnation = this.#transport.getIncarnation();
+    this.#chain = undefined;
+    this.#clock = new SlotClock();
+    this.#allowances.clear();
+    this.#deployments.removeDeployments();
   }
 
   async getCachedChain(): Promise<ChainInfo> {
@@ -114,6 +136,7 @@ export class Planner {
    * With `keys`, it also throws the refusal that the accounts' state would cause.
    */
   async requestPlan(call: Call, keys?: readonly SigningKey[]): Promise<Plan> {
+    const incarnation = this.#transport.getIncarnation();
     const pendingLimit = this.#requestLimit(call);
     const pendingAccounts = keys || call.maxCpuUs === undefined ? this.#loadAllowance(call) : undefined;
     // A changed ABI explains a failed simulation, so its error takes precedence.
@@ -123,10 +146,12 @@ export class Planner {
       this.#checkDeployment(call.action),
     ]);
     const { limitUs, finalSlot, simulation } = await pendingLimit;
+    const accounts = await pendingAccounts;
+    // Some of these answers may be of an abandoned branch.
+    if (incarnation !== this.#transport.getIncarnation()) return this.requestPlan(call, keys);
     this.#clock.observeSlot(finalSlot, chain.parameters);
     this.#clock.limitSlot(finalSlot, chain.parameters);
-    const accounts = await pendingAccounts;
-    const transaction = createTransaction(call, chain, deployment, limitUs, finalSlot);
+    const transaction = createTransaction(call, chain, deployment, { limitUs, finalSlot, incarnation });
     const profile = deployment && this.#getProfile(deployment.abi, call);
     if (accounts && keys) {
       if (deployment?.isPaused || !isAdmissible(await this.getCachedChain(), transaction, accounts, keys))
@@ -218,7 +243,11 @@ export class Planner {
     if (limitUs === undefined) return undefined;
     const mayNeedHigherLimit = maxCpuUs === undefined && limitUs < chain.parameters.max_transaction_cpu_us;
     return {
-      transaction: createTransaction(call, chain, deployment, limitUs, finalSlot),
+      transaction: createTransaction(call, chain, deployment, {
+        limitUs,
+        finalSlot,
+        incarnation: this.#incarnation,
+      }),
       profile,
       hasEstimatedLimit: maxCpuUs === undefined,
       mayNeedHigherLimit,
@@ -245,8 +274,8 @@ export class Planner {
     // Other pending calls, such as those of a sponsor's other players, need part of the allowance.
     if (code === "pending_limit")
       profile?.recordUnreservedShare(Number(transaction.max_cpu_us) / PENDING_LIMIT_DIVISOR);
-    // An epoch may have changed the parameters.
-    if (code === "invalid_max_cpu") this.#chain = undefined;
+    // An epoch may have changed the parameters or the protocol version.
+    if (code === "invalid_max_cpu" || code === "wrong_incarnation") this.#chain = undefined;
     if (code === "abi_mismatch") this.#deployments.removeDeployment(transaction.contract);
   }
 
@@ -287,7 +316,8 @@ export class Planner {
 
   /** A version 1 chain is asked again for each call, because it can change its protocol while a page is open. */
   async #loadSigningChain(action: Action): Promise<ChainInfo> {
-    const isUsable = !action.isEncodedFromAbi || (this.#chain && acceptsFingerprints(this.#chain));
+    const chain = this.#findCurrentChain();
+    const isUsable = !action.isEncodedFromAbi || (chain && acceptsFingerprints(chain));
     return isUsable ? this.getCachedChain() : this.loadChain(CURRENT);
   }
 
@@ -366,8 +396,7 @@ function createTransaction(
   { sender, action, sponsor, lifetimeSeconds = DEFAULT_LIFETIME_SECONDS }: Call,
   chain: ChainInfo,
   deployment: Deployment | undefined,
-  limitUs: number,
-  finalSlot: number,
+  { limitUs, finalSlot, incarnation }: { limitUs: number; finalSlot: number; incarnation: number },
 ): Transaction {
   const slotCount = countSlots(chain, lifetimeSeconds);
   const { max_lifetime_slots } = chain.parameters;
@@ -386,5 +415,6 @@ function createTransaction(
     sponsor,
     abi_fingerprint:
       declaration && acceptsFingerprints(chain) ? computeFingerprint(declaration.args) : undefined,
+    incarnation: chain.protocol_version >= FIRST_INCARNATION_PROTOCOL_VERSION ? incarnation : undefined,
   };
 }

@@ -62,6 +62,7 @@ export function isAdmissible(
 ): boolean {
   if (max_cpu_us < parameters.min_transaction_cpu_us || max_cpu_us > parameters.max_transaction_cpu_us)
     return false;
+  // Whether an offer covers a change of keys is left to the node.
   if (sponsor && (sponsor.is_banned || sponsor.sponsorship?.contract !== contract || sender.unpaid_us))
     return false;
   return !sender.is_banned && canSign(sender, contract, keys);

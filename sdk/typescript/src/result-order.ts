@@ -4,6 +4,7 @@
  */
 
 import { MeterchainError } from "./errors.js";
+import { startTimer } from "./timers.js";
 
 /** How many attempts of a read delay no other result. */
 const UNBLOCKING_ATTEMPT_COUNT = 2;
@@ -79,10 +80,10 @@ export class ResultOrder {
       this.#barriers.delete(barrier);
       this.#wakeWaiters();
     };
-    const timer = setTimeout(removeBarrier, timeoutMs);
+    const cancelTimer = startTimer(removeBarrier, timeoutMs);
     this.#barriers.add(barrier);
     return () => {
-      clearTimeout(timer);
+      cancelTimer();
       // The read's value passes through more promises on its way to the caller, all before the next task.
       setTimeout(removeBarrier);
     };

@@ -60,6 +60,10 @@ export class SocketConnector {
     return this.#socket;
   }
 
+  closeSocket(): void {
+    this.#socket?.close();
+  }
+
   /** Checks the connection after an HTTP request to `node` has failed. */
   probeNode(node: NodeUrl): void {
     if (this.#socket?.node === node) this.#socket.probeNode();
@@ -89,7 +93,8 @@ export class SocketConnector {
 
   #openSocket(WebSocket: WebSocketConstructor, node: NodeUrl): NodeSocket | undefined {
     const transport = this.#transport;
-    const query = { chain_id: transport.getChainId(), min_height: transport.getMinimumHeight() };
+    // The minimum height follows the handshake, because it may be of an abandoned branch and a page cannot read a refusal.
+    const query = { chain_id: transport.getChainId() };
     let webSocket;
     try {
       webSocket = new WebSocket(node.createSocketUrl("v1/socket", query));
@@ -125,7 +130,11 @@ export class SocketConnector {
   async #awaitHandshake(socket: NodeSocket, candidates: Set<NodeSocket>): Promise<void> {
     const chainId = await socket.opening;
     if (!candidates.delete(socket)) return;
-    if (chainId === undefined || socket.isClosed || this.#socket || !this.#transport.acceptChainId(chainId)) {
+    const isOnBranch =
+      chainId !== undefined &&
+      this.#transport.acceptChainId(chainId) &&
+      this.#transport.acceptIncarnation(socket.incarnation);
+    if (!isOnBranch || socket.isClosed || this.#socket) {
       socket.close();
       return;
     }

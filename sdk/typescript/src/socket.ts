@@ -3,6 +3,7 @@
 import { ApiError, MeterchainError } from "./errors.js";
 import type { BlockSummary, ErrorBody, NodeResult } from "./models.js";
 import type { NodeUrl, QueryParameters } from "./node-url.js";
+import { startTimer } from "./timers.js";
 
 /** These four are fractions of the response timeout. A result or a block normally arrives within the first. */
 const PROBE_DELAY_RATIO = 0.6;
@@ -26,31 +27,26 @@ export interface WebSocketLike {
 
 export type WebSocketConstructor = new (url: string) => WebSocketLike;
 
-/** A node's latest final block. */
-export interface Head {
-  height: number;
-  slot: number;
-}
-
 /** The height below which a subscription has no further block. */
 interface Progress {
   next_height: number;
   /** `HEIGHT-SLOT-ID` of the block before that height. */
   after?: string;
-  /** From the connection's latest `status`. */
-  head?: Head;
 }
 
 type Position = Progress & { subscription: number };
 
 type ServerMessage =
-  | ({
+  | {
       type: "status";
       chain_id: string;
+      /** Release 0.4.0 omits it. */
+      incarnation?: number;
+      height: number;
       age_ms: number;
-      is_connected?: boolean;
+      is_connected: boolean;
       subscriptions: Position[];
-    } & Head)
+    }
   | ({ type: "result"; id: string | null } & NodeResult)
   | ({ type: "subscribed" } & Position)
   | { type: "block"; subscription: number; block: BlockSummary }
@@ -81,6 +77,8 @@ export class NodeSocket {
   readonly node: NodeUrl;
   /** Resolves to the node's chain id, or to undefined if the handshake fails. */
   readonly opening: Promise<string | undefined>;
+  /** From the handshake. A node restarts when its incarnation changes. */
+  incarnation = 0;
   /** Set if the node has ended the connection. It stays up after a `dismissal`, for staleness or a limit. */
   remoteCloseReason: "drain" | "dismissal" | "failure" | undefined;
   readonly #socket: WebSocketLike;
@@ -92,10 +90,9 @@ export class NodeSocket {
   /** An upper bound of the link's round trip. */
   #handshakeMs: number | undefined;
   #minimumHeight = 0;
-  #head: Head = { height: 0, slot: 0 };
   #subscriptionCount = 0;
   #closeError: MeterchainError | undefined;
-  #timer: ReturnType<typeof setTimeout> | undefined;
+  #cancelTimer: (() => void) | undefined;
   #probeTime = Infinity;
   #isProbing = false;
 
@@ -189,7 +186,7 @@ export class NodeSocket {
     if (this.#closeError) return;
     this.#closeError =
       error ?? new MeterchainError("unreachable", `the connection to ${this.node.href} was closed`);
-    clearTimeout(this.#timer);
+    this.#cancelTimer?.();
     this.#socket.close();
     this.#socket.terminate?.();
     this.#resolveOpening(undefined);
@@ -212,7 +209,7 @@ export class NodeSocket {
     const wasProbing = this.#isProbing;
     this.#isProbing = false;
     if (wasProbing || message.type === "status" || message.type === "block") this.#restartTimer();
-    if (message.type === "subscribed") this.#receiveSubscribed(message);
+    if (message.type === "subscribed") this.#queueItem(message.subscription, message);
     if (message.type === "status") this.#receiveStatus(message);
     else if (message.type === "result") {
       if (message.status === "final" && "receipt" in message) this.#recordProgress(message.receipt.height);
@@ -231,25 +228,17 @@ export class NodeSocket {
     }
   }
 
-  #receiveSubscribed(position: Position): void {
-    this.#queueItem(position.subscription, { ...position, head: this.#head });
-    // Release 0.3.0 sends no `after`, so only a status ties an idle feed to its branch.
-    const isIdle = this.#subscriptions.get(position.subscription)?.expectsEveryBlock === false;
-    if (isIdle && !position.after && this.#head.height < position.next_height - 1)
-      this.#sendJson({ type: "get_status" });
-  }
-
   #receiveStatus({
     chain_id,
+    incarnation = 0,
     height,
-    slot,
     age_ms,
     is_connected,
     subscriptions,
   }: ServerMessage & { type: "status" }): void {
     this.#minimumHeight = Math.max(this.#minimumHeight, height);
-    const head = (this.#head = { height, slot });
-    for (const position of subscriptions) this.#queueItem(position.subscription, { ...position, head });
+    this.incarnation = incarnation;
+    for (const position of subscriptions) this.#queueItem(position.subscription, position);
     if (this.#handshakeMs === undefined) {
       this.#handshakeMs = performance.now() - this.#startTime;
       this.#resolveOpening(chain_id);
@@ -314,9 +303,9 @@ export class NodeSocket {
   }
 
   #setTimer(delayMs: number, callback: () => void): void {
-    clearTimeout(this.#timer);
+    this.#cancelTimer?.();
     this.#probeTime = Infinity;
-    if (delayMs < Infinity) this.#timer = setTimeout(callback, delayMs);
+    this.#cancelTimer = startTimer(callback, delayMs);
   }
 
   #getTimeoutMs(ratio: number): number {

@@ -77,7 +77,9 @@ export class Submission {
       if (isRefusal) this.#options.onRefusal?.(error);
       if (error.code === "history_unavailable") this.#recordPrunedNode(transport, node, error);
       const coversAllCopies = (isRefusal && isSingleCopy) || INVALID_BYTES_CODES.includes(error.code);
-      if (wasFirstAttempt && coversAllCopies && this.#isReportable(error))
+      // No copy of a transaction that a recovery has abandoned can run.
+      if (isRefusal && error.code === "wrong_incarnation" && !error.retryable) this.result = error;
+      else if (wasFirstAttempt && coversAllCopies && this.#isReportable(error))
         [this.result, this.refusalScope] = [error, "sole_copy"];
       else if (isRefusal && this.#isSafeToRetry(error))
         [this.result, this.refusalScope] = [error, "one_copy"];
@@ -85,7 +87,7 @@ export class Submission {
       // The receipt may be of a branch that a recovery has abandoned.
       this.#lastError = freshnessError;
     } else if (body?.status === "final") {
-      transport.requireHeight(body.receipt.height, body.receipt.slot);
+      transport.requireHeight(body.receipt.height);
       this.result = body.receipt;
     } else if (body?.status === "expired") {
       const cause = this.#lastError;
@@ -95,6 +97,8 @@ export class Submission {
     } else {
       this.#wasAdmitted ||= body?.status === "pending";
       this.isUnknownToNode = body?.status === "unknown" && !freshnessError;
+      if (this.isUnknownToNode)
+        this.result = findIncarnationError(this.transaction, transport.getIncarnation());
     }
   }
 
@@ -136,6 +140,18 @@ export class Submission {
       return false;
     return !isNodeSpecific(refusal);
   }
+}
+
+/** Returns what a node of `chain_incarnation` would answer to a transaction of an earlier one. */
+function findIncarnationError(
+  transaction: SignedTransaction,
+  chain_incarnation: number,
+): ApiError | undefined {
+  const incarnation = findIncarnation(transaction);
+  if (incarnation === undefined || incarnation >= chain_incarnation) return undefined;
+  const message = `transaction ${transaction.id} is of incarnation ${incarnation}, and the chain is in ${chain_incarnation}`;
+  const details = { incarnation, chain_incarnation };
+  return new ApiError({ code: "wrong_incarnation", message, retryable: false, details });
 }
 
 /** Sends `submissions` to one node after another, until each has a result or `timeoutMs` has passed. */

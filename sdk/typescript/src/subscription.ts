@@ -6,17 +6,10 @@ import { ApiError, MeterchainError } from "./errors.js";
 import { ExhaustedNodes } from "./exhausted-nodes.js";
 import type { Block, BlockSummary, ErrorBody } from "./models.js";
 import type { NodeUrl, QueryParameters } from "./node-url.js";
-import type { Head, NodeSocket, SubscriptionItem } from "./socket.js";
+import type { NodeSocket, SubscriptionItem } from "./socket.js";
 import { sleep } from "./timers.js";
 import type { TopicValue } from "./topics.js";
-import {
-  IMMUTABLE,
-  isNodeSpecific,
-  isPermanent,
-  isUnsupported,
-  readFreshness,
-  type Transport,
-} from "./transport.js";
+import { isNodeSpecific, isPermanent, readFreshness, type Transport } from "./transport.js";
 
 /** Covers one missed slot. Each failure extends it, for a slow node or a halted chain. */
 const BLOCK_WAIT_MS = 1_000;
@@ -48,6 +41,12 @@ export interface ReceiptFilter {
   topic?: TopicValue;
 }
 
+/** Where a subscription starts, if the client has seen the chain up to there. */
+export interface StreamOrigin {
+  incarnation: number;
+  block?: BlockSummary;
+}
+
 /**
  * Yields each final block exactly once, in order. With `query.topic`, it omits those without a receipt.
  * Throws `branch_abandoned` if a recovery has replaced the block that it has reached.
@@ -56,17 +55,15 @@ export async function* streamBlocks<B extends BlockSummary>(
   transport: Transport,
   query: QueryParameters,
   { fromHeight, toHeight, signal }: SubscriptionOptions & { fromHeight: number },
-  checkpoint: BlockSummary | undefined,
+  origin: StreamOrigin | undefined,
 ): AsyncGenerator<B> {
   const skipsEmpty = query.topic !== undefined;
   const exhaustedNodes = new ExhaustedNodes();
   let nextHeight = fromHeight;
   /** `HEIGHT-SLOT-ID` of the latest block that is known to be on the subscription's branch. */
-  let after = checkpoint && formatReference(checkpoint);
-  /** A height below `nextHeight`, and the latest slot that its block can have. A recovery's blocks have later ones. */
-  let slotBound: Head = { height: 0, slot: 0 };
-  /** Set for the attempt after a node has refused `after`, which release 0.3.0 lacks. */
-  let usesHeight = false;
+  let after = origin?.block && formatReference(origin.block);
+  /** The incarnation in which the chain had reached `nextHeight - 1`. A node then knows whether that is abandoned. */
+  let incarnation = origin?.incarnation;
   let failureCount = 0;
   /** The attempts since one has reached a current node. */
   let staleAttemptCount = 0;
@@ -79,10 +76,12 @@ export async function* streamBlocks<B extends BlockSummary>(
     const openSocket = await transport.sockets.getSocket();
     const socket = openSocket === refusingSocket ? undefined : openSocket;
     const node = socket?.node ?? transport.getCurrentNode();
-    const sendsReference: boolean = !usesHeight && parseReference(after)?.height === nextHeight - 1;
+    const requestIncarnation = transport.getIncarnation();
     const request = {
       ...query,
-      ...(sendsReference ? { after } : { from_height: nextHeight }),
+      ...(after?.startsWith(`${nextHeight - 1}-`) ? { after } : { from_height: nextHeight }),
+      // A node of release 0.4.0 refuses the parameter, and is used only in incarnation 0.
+      incarnation: incarnation === requestIncarnation ? undefined : incarnation,
       to_height: toHeight,
     };
     const waitMs = Math.min(BLOCK_WAIT_MS * (failureCount + 1), MAX_BLOCK_WAIT_MS);
@@ -90,6 +89,8 @@ export async function* streamBlocks<B extends BlockSummary>(
     if (socket) staleRangeTime = undefined;
     // A stale node may be on a branch that a recovery has abandoned.
     const checkFreshness = (headers: Headers) => {
+      // After a recovery, the request is repeated with the position's incarnation.
+      transport.checkIncarnation(node, requestIncarnation);
       const freshness = readFreshness(headers);
       if (!freshness?.isStale) [staleAttemptCount, staleRangeTime] = [0, undefined];
       else if (!transport.allowStaleReads || staleAttemptCount < transport.listNodes().length) {
@@ -98,16 +99,12 @@ export async function* streamBlocks<B extends BlockSummary>(
       }
     };
     let shouldRetryAtOnce = false;
-    let isCheckingReference = !sendsReference;
-    usesHeight = false;
     const stream = new AbortController();
     const closeStream = () => stream.abort();
     let closingTimer: ReturnType<typeof setTimeout> | undefined;
     signal?.throwIfAborted();
     if (!socket) signal?.addEventListener("abort", closeStream);
     try {
-      if (isCheckingReference) await checkReference(transport, after, slotBound);
-      isCheckingReference = false;
       const items = socket
         ? socket.subscribe({ ...request, skip_empty: skipsEmpty }, signal)
         : readEventStream(
@@ -120,16 +117,17 @@ export async function* streamBlocks<B extends BlockSummary>(
           );
       for await (const item of items) {
         signal?.throwIfAborted();
+        transport.checkIncarnation(node, requestIncarnation);
         if ("next_height" in item) {
-          if (item.next_height >= nextHeight) [nextHeight, after] = [item.next_height, item.after ?? after];
-          const height = Math.min(item.head?.height ?? 0, nextHeight - 1);
-          if (item.head && height > slotBound.height) slotBound = { height, slot: item.head.slot };
+          if (item.next_height < nextHeight) continue;
+          nextHeight = item.next_height;
+          if (item.after) [after, incarnation] = [item.after, requestIncarnation];
           continue;
         }
         if (!socket && hasConnectionLimit(node)) closingTimer ??= setTimeout(closeStream, MAX_PAGE_STREAM_MS);
         await transport.acceptBlock(item);
         nextHeight = item.height + 1;
-        after = formatReference(item);
+        [after, incarnation] = [formatReference(item), requestIncarnation];
         failureCount = 0;
         exhaustedNodes.clear();
         if (!skipsEmpty || (item as Block).transactions.length > 0) yield item as B;
@@ -140,15 +138,11 @@ export async function* streamBlocks<B extends BlockSummary>(
     } catch (error) {
       signal?.throwIfAborted();
       if (stream.signal.aborted && error === stream.signal.reason) continue;
-      if (error instanceof MeterchainError && error.code === "branch_abandoned") transport.resetHeight();
-      usesHeight = sendsReference && isUnsupported(error);
-      if (usesHeight) continue;
-      // During an upgrade, some nodes do not know the parameter `topic`.
-      if (!isNodeSpecific(error) && !(skipsEmpty && isUnsupported(error))) throw error;
-      if (isPermanent(error) || isUnsupported(error)) shouldRetryAtOnce = exhaustedNodes.recordError(node);
+      if (!isNodeSpecific(error)) throw error;
+      if (transport.getIncarnation() !== requestIncarnation) continue;
+      if (isPermanent(error)) shouldRetryAtOnce = exhaustedNodes.recordError(node);
       if (exhaustedNodes.includesAll(transport.listNodes())) throw error;
       // A past range waits for no new block, so it has the timeout of a read.
-      if (isCheckingReference && (await isStaleRangeError(transport, error, toHeight))) throw error;
       const hasTimedOut = performance.now() - (staleRangeTime ?? Infinity) >= transport.retryTimeoutMs;
       if (hasTimedOut && error.code === "node_stale" && staleAttemptCount >= transport.listNodes().length)
         throw error;
@@ -196,31 +190,6 @@ export function createBranchError(height: number): ApiError {
 
 function formatReference({ height, slot, id }: BlockSummary): string {
   return `${height}-${slot}-${id}`;
-}
-
-function parseReference(reference: string | undefined): { height: number; id: string } | undefined {
-  const [height, , id] = reference?.split("-") ?? [];
-  return id === undefined ? undefined : { height: Number(height), id };
-}
-
-/** Throws `branch_abandoned` if the chain has another block at the height of `reference` or, if that is higher, of `slotBound`. */
-async function checkReference(
-  transport: Transport,
-  reference: string | undefined,
-  slotBound: Head,
-): Promise<void> {
-  const expected = parseReference(reference);
-  const height = Math.max(expected?.height ?? 0, slotBound.height);
-  if (height === 0) return;
-  const request = { path: `v1/blocks/${height}`, query: { receipts: "none" } };
-  const block = await transport.requestAnyNode<BlockSummary>(request, IMMUTABLE).catch((error: unknown) => {
-    // An idle feed's latest block can be far older than its position, which the nodes may still have.
-    if (error instanceof ApiError && error.code === "history_unavailable") return undefined;
-    throw error;
-  });
-  if (!block || (height === expected?.height ? block.id === expected.id : block.slot <= slotBound.slot))
-    return;
-  throw createBranchError(height);
 }
 
 /** Yields the blocks of a stream of server-sent events, and throws when it ends or becomes idle. */

@@ -3,17 +3,16 @@
 import { formatJson } from "./abi/parse.js";
 import { ApiError, MeterchainError } from "./errors.js";
 import { ExhaustedNodes } from "./exhausted-nodes.js";
-import type { ErrorBody, NodeStatus } from "./models.js";
+import type { ErrorBody } from "./models.js";
 import { NodeUrl, type QueryParameters } from "./node-url.js";
+import { checkRange } from "./ranges.js";
 import { ResultOrder } from "./result-order.js";
-import type { Head, WebSocketConstructor } from "./socket.js";
+import type { WebSocketConstructor } from "./socket.js";
 import { SocketConnector } from "./socket-connector.js";
-import { sleep } from "./timers.js";
+import { sleep, startTimer } from "./timers.js";
 
 const MIN_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 2_000;
-/** A recovery that loses blocks waits this long, so a current node below a height of this age is on a new branch. */
-const RECOVERY_DELAY_MS = 300_000;
 const NODE_SPECIFIC_CODES = [
   "unreachable",
   "wrong_chain",
@@ -64,14 +63,14 @@ export interface Freshness {
   isStale: boolean;
   /** The block's age, measured by the node. */
   ageMs: number;
+  /** The number of the latest recovery, or 0. When it rises, earlier answers may be of abandoned blocks. */
+  incarnation: number;
 }
 
 export interface ApiResponse<T> {
   body: T | ApiError;
   /** Undefined if the node did not report it. */
   freshness: Freshness | undefined;
-  /** The slot of that block, which release 0.3.0 does not report. */
-  slot?: number | undefined;
   /** Why the answer may be outdated, if it was read from the state. */
   freshnessError: MeterchainError | undefined;
 }
@@ -83,10 +82,6 @@ export interface ReadOptions<T> {
   isImmutable?: (body: T) => boolean;
   /** Returns the first height that the answer covers, if a node with a longer history would add to it. */
   getFirstHeight?: (body: T) => number;
-  /** Throws if `node` is unfit to give this answer. A node-specific error selects another node. */
-  checkAnswer?: (response: ApiResponse<T>, node: NodeUrl) => Promise<void>;
-  /** Set for a route or a parameter that some nodes may lack during an upgrade. */
-  needsNewNode?: boolean;
   /** Overrides the client's `allowStaleReads`. */
   allowStale?: boolean;
   /** False if the answer is not returned to the application, or if the caller orders it. The default is true. */
@@ -104,16 +99,17 @@ export class Transport {
   readonly #nodes: NodeUrl[];
   #chainId: string | undefined;
   #minimumHeight = 0;
-  #minimumHeightTime = 0;
-  /** The highest block whose slot is known. */
-  #knownBlock = { height: -1, slot: Infinity };
+  #incarnation = 0;
   #latestFreshness: Freshness | undefined;
   #latestEpoch = 0;
 
   constructor(urls: readonly (string | URL)[], options: ClientOptions) {
+    const { responseTimeoutMs, retryTimeoutMs, idleTimeoutMs } = options;
+    checkRange("duration", { responseTimeoutMs });
+    checkRange("timeout", { retryTimeoutMs, idleTimeoutMs });
     this.#nodes = urls.map((url) => new NodeUrl(url));
-    this.responseTimeoutMs = options.responseTimeoutMs ?? 1_000;
-    this.retryTimeoutMs = options.retryTimeoutMs ?? 15_000;
+    this.responseTimeoutMs = responseTimeoutMs ?? 1_000;
+    this.retryTimeoutMs = retryTimeoutMs ?? 15_000;
     this.#fetch = (url, init) => (options.fetch ?? fetch)(url, init);
     this.allowStaleReads = options.allowStaleReads ?? false;
     this.#chainId = options.chainId?.trim().toLowerCase();
@@ -163,31 +159,37 @@ export class Transport {
   }
 
   /** Makes later reads of the state reflect at least the block at `height`. */
-  requireHeight(height: number, slot?: number): void {
-    if (height > this.#minimumHeight)
-      [this.#minimumHeight, this.#minimumHeightTime] = [height, performance.now()];
-    if (slot !== undefined && height > this.#knownBlock.height) this.#knownBlock = { height, slot };
+  requireHeight(height: number): void {
+    this.#minimumHeight = Math.max(this.#minimumHeight, height);
   }
 
   /** Resolves once the block, or a receipt of it, may be returned. No read that is returned later is older. */
-  acceptBlock({ height, slot }: Head): Promise<void> {
-    this.requireHeight(height, slot);
+  acceptBlock({ height }: { height: number }): Promise<void> {
+    this.requireHeight(height);
     return this.order.waitForOlderReads(height);
   }
 
-  /** Forgets the heights of a branch that a recovery has abandoned. */
-  resetHeight(): void {
-    this.#minimumHeight = 0;
-    this.#knownBlock = { height: -1, slot: Infinity };
+  /** Returns the highest incarnation that a node has reported. What was read in an earlier one may be abandoned. */
+  getIncarnation(): number {
+    return this.#incarnation;
   }
 
-  /** Returns whether `node` has a later slot at a lower height than the client has seen, which only a recovery causes. */
-  async #isOnNewBranch(node: NodeUrl): Promise<boolean> {
-    type Status = Pick<NodeStatus, "ready" | "final_height" | "final_slot">;
-    // After a failure, the caller's next attempt asks again.
-    const body = (await this.requestJson<Status>(node, { path: "v1/status" }).catch(() => undefined))?.body;
-    if (!body || body instanceof ApiError || !body.ready) return false;
-    return body.final_height <= this.#knownBlock.height && body.final_slot > this.#knownBlock.slot;
+  /** Returns whether `incarnation` is the latest. A higher one discards what the client has seen of the chain. */
+  acceptIncarnation(incarnation: number): boolean {
+    if (incarnation > this.#incarnation) {
+      this.#incarnation = incarnation;
+      this.#minimumHeight = this.#latestEpoch = 0;
+      this.#latestFreshness = undefined;
+      this.sockets.closeSocket();
+    }
+    return incarnation === this.#incarnation;
+  }
+
+  /** Throws if a recovery has abandoned the branch of `node`, which has reported `incarnation`. */
+  checkIncarnation(node: NodeUrl, incarnation: number): void {
+    if (this.acceptIncarnation(incarnation)) return;
+    const message = `${node.href} is in incarnation ${incarnation}, expected ${this.#incarnation}: it has missed a recovery`;
+    throw new MeterchainError("node_stale", message);
   }
 
   /** Waits, longer each time, whenever `failureCount` completes a round of all nodes. */
@@ -211,16 +213,14 @@ export class Transport {
 
   /** An immutable answer has no `freshness`. */
   async #findAnswer<T>(request: ApiRequest, options: ReadOptions<T>): Promise<Answer<T>> {
-    const { isImmutable, getFirstHeight, needsNewNode = false, allowStale = this.allowStaleReads } = options;
+    const { isImmutable, getFirstHeight, allowStale = this.allowStaleReads } = options;
     const deadline = performance.now() + this.retryTimeoutMs;
     const exhaustedNodes = new ExhaustedNodes();
     /** Stale or incomplete answers, of which the best counts once every node has had its turn. */
-    const candidates: (ApiResponse<T> & { firstHeight: number; isFinal: boolean })[] = [];
+    let candidates: (ApiResponse<T> & { firstHeight: number; isFinal: boolean })[] = [];
     let reportedError: MeterchainError | undefined;
     /** Set once a current node lacks the block, so that a stale node's is of an abandoned branch. */
     let isBeyondHead = false;
-    /** A node that is current, and yet below the client's height. */
-    let lowerNode: NodeUrl | undefined;
     let node = this.getCurrentNode();
     for (let failureCount = 0; ;) {
       // Later rounds allow for a slow node or link.
@@ -231,24 +231,24 @@ export class Transport {
         const { body, freshness, freshnessError } = response;
         const isStale = freshness?.isStale ?? false;
         isBeyondHead ||= !isStale && body instanceof ApiError && body.code === "not_found" && body.retryable;
-        if (isNodeSpecific(body) || (needsNewNode && isUnsupported(body))) throw body;
-        if (options.checkAnswer) await options.checkAnswer(response, node);
+        if (isNodeSpecific(body)) throw body;
         const isFinal = !(body instanceof ApiError) && isImmutable?.(body) === true;
         if (isFinal && !isStale) return { body };
-        if (freshnessError && !isStale) lowerNode = node;
         if (freshnessError && !(allowStale && (isFinal || freshnessError.code === "node_stale")))
           throw freshnessError;
         const firstHeight = body instanceof ApiError ? 0 : (getFirstHeight?.(body) ?? 0);
         if (!freshnessError && firstHeight === 0) return this.#acceptResponse(response);
         candidates.push({ ...response, firstHeight, isFinal });
       } catch (error) {
-        if (!isNodeSpecific(error) && !(needsNewNode && isUnsupported(error))) throw error;
-        if (isPermanent(error) || isUnsupported(error)) shouldRetryAtOnce = exhaustedNodes.recordError(node);
+        if (!isNodeSpecific(error)) throw error;
+        if (isPermanent(error)) shouldRetryAtOnce = exhaustedNodes.recordError(node);
         if (!reportedError || rankError(error) >= rankError(reportedError)) reportedError = error;
       }
       this.skipNode(node);
       node = this.#getNodeAfter(node);
-      if (isBeyondHead) candidates.length = 0;
+      candidates = candidates.filter(
+        ({ freshness }) => !isBeyondHead && (freshness?.incarnation ?? 0) === this.#incarnation,
+      );
       if (++failureCount % this.#nodes.length === 0) {
         const [best] = candidates.sort(
           (left, right) =>
@@ -257,24 +257,18 @@ export class Transport {
             (right.freshness?.height ?? 0) - (left.freshness?.height ?? 0),
         );
         if (best) return best.isFinal ? { body: best.body } : this.#acceptResponse(best);
-        if (lowerNode && (await this.#isOnNewBranch(lowerNode))) this.resetHeight();
       }
       const hasEnded = exhaustedNodes.includesAll(this.#nodes) || performance.now() >= deadline;
-      const isHeightOld = performance.now() - this.#minimumHeightTime > RECOVERY_DELAY_MS;
-      if (hasEnded && lowerNode && isHeightOld) this.resetHeight();
       if (reportedError && hasEnded && candidates.length === 0) throw reportedError;
       if (!shouldRetryAtOnce) await this.waitBeforeRetry(failureCount);
     }
   }
 
   #acceptResponse<T>(response: ApiResponse<T>): Answer<T> {
-    const { freshness, body } = response;
+    const { freshness } = response;
     if (freshness && freshness.height >= Math.min(this.#latestFreshness?.height ?? 0, this.#minimumHeight))
       this.#latestFreshness = freshness;
-    const fields = (body ?? {}) as Partial<Record<"height" | "slot" | "final_height" | "final_slot", number>>;
-    const namesHead = (fields.final_height ?? fields.height) === freshness?.height;
-    const slot = response.slot ?? (namesHead ? (fields.final_slot ?? fields.slot) : undefined);
-    this.requireHeight(freshness?.height ?? 0, slot);
+    this.requireHeight(freshness?.height ?? 0);
     return response;
   }
 
@@ -283,24 +277,26 @@ export class Transport {
     return this.#nodes[this.#nodes.indexOf(node) + 1] ?? this.getCurrentNode();
   }
 
-  #checkChain(node: NodeUrl, chainId: string | null): void {
-    if (chainId !== null && !this.acceptChainId(chainId))
+  /** A proxy's own response names no chain. */
+  #checkBranch(node: NodeUrl, headers: Headers): void {
+    const chainId = headers.get("meterchain-chain-id");
+    if (chainId === null) return;
+    if (!this.acceptChainId(chainId))
       throw new MeterchainError(
         "wrong_chain",
         `${node.href} is on chain ${chainId}, expected ${String(this.#chainId)}`,
       );
+    this.checkIncarnation(node, readIncarnation(headers));
   }
 
-  /** Returns the node's answer, which may be an error. Throws if there is none, or if it is of another chain. */
+  /** Returns the node's answer, which may be an error. Throws if there is none, or if it is of another chain or branch. */
   async requestJson<T>(node: NodeUrl, request: ApiRequest): Promise<ApiResponse<T>> {
-    const minimumHeight = this.#minimumHeight;
+    const [minimumHeight, incarnation] = [this.#minimumHeight, this.#incarnation];
     let freshness: Freshness | undefined;
-    let slot: number | undefined;
     let body: T | ApiError;
     const readHeaders = (headers: Headers) => {
       freshness = readFreshness(headers);
       this.#latestEpoch = Number(headers.get("meterchain-epoch"));
-      if (headers.has("meterchain-slot")) slot = Number(headers.get("meterchain-slot"));
     };
     try {
       let text = "";
@@ -312,14 +308,11 @@ export class Transport {
       if (!(cause instanceof ApiError)) throw cause;
       body = cause;
     }
-    if (request.body === undefined)
-      freshness ??= inferFreshness(body instanceof ApiError ? body.details : body);
-    return {
-      body,
-      freshness,
-      slot,
-      freshnessError: freshness && findFreshnessError(node, freshness, minimumHeight),
-    };
+    if (!freshness) return { body, freshness, freshnessError: undefined };
+    // Another response may have revealed a recovery since the headers.
+    this.checkIncarnation(node, freshness.incarnation);
+    const requiredHeight = freshness.incarnation === incarnation ? minimumHeight : 0;
+    return { body, freshness, freshnessError: findFreshnessError(node, freshness, requiredHeight) };
   }
 
   /** Yields the response body. The timeout applies to each wait for data, not to the consumer's time. */
@@ -337,12 +330,7 @@ export class Transport {
       controller.abort();
     };
     const timeoutMs = waitMs + this.responseTimeoutMs;
-    const applyTimeout = <T>(operation: Promise<T>) => {
-      const timer = setTimeout(abortRequest, timeoutMs);
-      return operation.finally(() => {
-        clearTimeout(timer);
-      });
-    };
+    const applyTimeout = <T>(operation: Promise<T>) => operation.finally(startTimer(abortRequest, timeoutMs));
 
     signal?.addEventListener("abort", abortRequest);
     try {
@@ -355,7 +343,7 @@ export class Transport {
           signal: controller.signal,
         }),
       );
-      this.#checkChain(node, response.headers.get("meterchain-chain-id"));
+      this.#checkBranch(node, response.headers);
       onHeaders?.(response.headers);
       if (!response.ok || !response.body) throw await applyTimeout(readError(response));
       const reader = response.body.getReader();
@@ -382,11 +370,6 @@ export class Transport {
 export function isNodeSpecific(error: unknown): error is MeterchainError {
   if (error instanceof ApiError && error.retryable) return error.code !== "allowance_exceeded";
   return error instanceof MeterchainError && NODE_SPECIFIC_CODES.includes(error.code);
-}
-
-/** Returns whether `error` is what a node answers to a route or a parameter that it lacks. */
-export function isUnsupported(error: unknown): error is ApiError {
-  return error instanceof ApiError && !error.retryable && ["not_found", "malformed"].includes(error.code);
 }
 
 /** Returns whether the same node will give this error again. */
@@ -428,14 +411,13 @@ export function readFreshness(headers: Headers): Freshness | undefined {
     height: Number(height),
     isStale: headers.get("meterchain-stale") === "true",
     ageMs: Number(headers.get("meterchain-age-ms")),
+    incarnation: readIncarnation(headers),
   };
 }
 
-/** During a rolling upgrade, some nodes send no headers, but most of their reads name a height. */
-function inferFreshness(body: unknown): Freshness | undefined {
-  const fields = (body ?? {}) as { final_height?: number; height?: number; ready?: boolean };
-  const height = fields.final_height ?? fields.height;
-  return height === undefined ? undefined : { height, isStale: fields.ready === false, ageMs: 0 };
+/** A node of release 0.4.0 reports none, and counts as 0. */
+function readIncarnation(headers: Headers): number {
+  return Number(headers.get("meterchain-incarnation"));
 }
 
 async function readError(response: Response): Promise<Error> {

@@ -239,7 +239,6 @@ test("a batch has one result per transaction, and its rows and events span pages
   const transactions = await Promise.all(
     Array.from({ length: 50 }, () => client.signAction(player, action, { maxCpuUs: 20_000 })),
   );
-  // A batch goes over HTTP, so the refusal is reported at the expiry.
   const stranger = { ...player, keys: [SecretKey.generate()] };
   transactions.unshift(await client.signAction(stranger, action, { maxCpuUs: 20_000, lifetimeSeconds: 20 }));
   expect(await client.submitBatch(transactions)).toMatchObject([
@@ -259,7 +258,7 @@ test("a batch has one result per transaction, and its rows and events span pages
     rows.filter(({ value }) => value.rarity === "legendary").map(({ key }) => key),
   );
 
-  const unsent = await client.signAction(player, action);
+  const unsent = await client.signAction(player, arcade.createAction("roll", {}));
   const [refused, resent] = await client.submitBatch([
     unsent,
     ...Array.from({ length: 20 }, () => transactions).flat(),
@@ -366,4 +365,29 @@ test("a sponsor pays for a player without an allowance", async () => {
   const { receipt } = await arcade.callAction(player, "roll", {}, { sponsor: "arcade" });
   expect(receipt).toMatchObject({ outcome: "executed", sponsor: "arcade" });
   await expect(arcade.callAction(player, "roll", {})).rejects.toMatchObject({ code: "allowance_exceeded" });
+});
+
+test("a sponsored player without an allowance starts and ends a session", async () => {
+  await devnet.runCommand("account create sponsored_session --allowance-us 0");
+  await devnet.runCommand("account sponsor arcade --player-allowance-us 100000");
+  const [player, options] = [await client.getDevnetSigner("sponsored_session"), { sponsor: "arcade" }];
+  const session = await client.createSession(player, "arcade", options);
+  await arcade.callAction(session, "roll", {}, options);
+  await client.sendAction(player, createRemoveKeyAction(session.keys[0].publicKey), options);
+  expect((await client.getAccount("sponsored_session")).keys).toHaveLength(1);
+});
+
+test("a refusal over HTTP is reported at once, and of it and its retry only one runs", async () => {
+  await devnet.runCommand("account create retrying --allowance-us 1000000");
+  const httpClient = new Client(devnet.urls, { WebSocket: null, retryTimeoutMs: 60_000 });
+  const [player, roll] = [await client.getDevnetSigner("retrying"), arcade.createAction("roll", {})];
+  const refused = await httpClient.signAction(player, roll, { lifetimeSeconds: 290 });
+  await devnet.runCommand("account ban retrying");
+  await expect(httpClient.submitTransaction(refused)).rejects.toMatchObject({ code: "account_banned" });
+  await devnet.runCommand("account unban retrying");
+  await httpClient.getBlockSummary((await client.getStatus()).final_height);
+  expect((await httpClient.sendAction(player, roll)).id).toBe(refused.id);
+  // A delayed copy of the refused request arrives.
+  expect((await client.submitTransaction(refused)).id).toBe(refused.id);
+  expect((await client.getAccountHistory("retrying")).transactions).toHaveLength(1);
 });

@@ -68,16 +68,11 @@ describe("a refusal over HTTP", () => {
     expect(new Set(node.submissions).size).toBe(2);
   });
 
-  test.fails(
-    "known issue: of a transaction that the application has signed is reported only at its expiry",
-    async () => {
-      const { client, heal } = await connectPlayer([new ScriptedNode({ result: REFUSED })]);
-      const submission = client.submitTransaction(await client.signAction(PLAYER, heal), {
-        timeoutMs: 30_000,
-      });
-      expect(await getOutcome(submission)).toMatchObject({ code: "allowance_exceeded" });
-    },
-  );
+  test("is not reported before the expiry at protocol version 4, which has no idempotency key", async () => {
+    const { client, heal } = await connectPlayer([new ScriptedNode({ protocolVersion: 4, result: REFUSED })]);
+    const submission = client.submitTransaction(await client.signAction(PLAYER, heal), { timeoutMs: 30_000 });
+    expect(await getOutcome(submission)).toMatchObject({ code: "unknown_outcome" });
+  });
 
   test("for an empty allowance is found before anything is sent", async () => {
     const node = new ScriptedNode({ result: REFUSED, allowancesUs: { alice: 99 } });
@@ -89,6 +84,40 @@ describe("a refusal over HTTP", () => {
 });
 
 describe("a second tab", () => {
+  test.each([0, 3_500])(
+    "resends a transaction only if the refusal of its sole copy, after %i ms, is not reported",
+    async (delayMs) => {
+      const [node, secondNode, storage] = [new ScriptedNode(), new ScriptedNode(), {}];
+      const { play } = await connectTab(node, {
+        storage,
+        responseTimeoutMs: 10_000,
+        async fetch(url, init) {
+          if (url.pathname !== "/v1/transactions" || node.submissions.length > 0)
+            return node.createResponse(url, init);
+          watchTransactions(createClient([secondNode], { storage }));
+          await sleep(delayMs + 1);
+          node.createResponse(url, init);
+          node.result = EXECUTED;
+          return Response.json({ results: [{ status: "refused", ...createError("malformed") }] });
+        },
+      });
+      const outcome = await getOutcome(play());
+      await vi.advanceTimersByTimeAsync(10_000);
+      expect([outcome, secondNode.submissions.length > 0]).toMatchObject(
+        delayMs === 0 ? [{ code: "malformed" }, false] : [EXECUTED.receipt, true],
+      );
+    },
+  );
+
+  test("imports what release 0.4.0 has left in the option storage", async () => {
+    const node = new ScriptedNode();
+    const { client, heal } = await connectPlayer([node]);
+    const { id, transaction } = await client.signAction(PLAYER, heal);
+    const storage = { [`meterchain/pending/${id}`]: `${node.chainId} ${transaction} hash/client/0` };
+    const { play } = await connectTab(node, { storage });
+    expect(await getOutcome(play())).toMatchObject({ code: "transaction_pending", transaction: { id } });
+  });
+
   test("leaves nothing of a closed tab's call once that has executed", async () => {
     const storage = {};
     void (await connectTab(new ScriptedNode(), { storage })).play();

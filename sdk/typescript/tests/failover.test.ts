@@ -177,7 +177,7 @@ test("a read skips a node that is behind a receipt", async () => {
   );
   await injectFault("partition");
   await devnet.runCommand(
-    `account create new_player --allowance-us 1 --public-key ${player.keys[0]?.publicKey ?? ""}`,
+    `account create new_player --allowance-us 1 --public-key hex:${player.keys[0]?.publicKey ?? ""}`,
   );
   await client.sendAction(player, transfer);
   unreachableUrl = devnet.getUrl(1);

@@ -9,6 +9,8 @@ import {
   decodeTransaction,
   decodeValue,
   encodeValue,
+  formatPublicKey,
+  parsePublicKey,
   SecretKey,
   signTransaction,
 } from "@meterchain/client";
@@ -61,6 +63,18 @@ describe("the golden files of the Rust tests", () => {
     expect(await signTransaction(chain.chain_id, body, [deriveDevnetKey(chain, "player0")])).toEqual(
       goldenTransaction,
     );
+  });
+
+  test("format 3 has the same bytes, and an id that depends only on its identity", async () => {
+    const golden = {
+      id: hex.encode(readGolden("v5_transaction_id")),
+      transaction: base64.encode(readGolden("v5_signed_transaction")),
+    };
+    const [body, keys] = [decodeTransaction(golden), [deriveDevnetKey(chain, "player0")]];
+    expect(body).toMatchObject({ incarnation: 2, max_cpu_us: 1_000n, sponsor: "arcade" });
+    expect(await signTransaction(chain.chain_id, body, keys)).toEqual(golden);
+    const copy = { ...body, max_cpu_us: 5, incarnation: 0, sponsor: undefined };
+    expect((await signTransaction(chain.chain_id, copy, keys)).id).toBe(golden.id);
   });
 
   test("the extensions of format 2 have the same bytes", async () => {
@@ -157,4 +171,23 @@ test("a key file is read as saved, and the secret is in neither JSON nor errors"
   expect(SecretKey.fromHex(`\ufeff${key.toHex().toUpperCase()}\r\n`).publicKey).toBe(key.publicKey);
   expect(JSON.stringify(key)).toBe(`{"publicKey":"${key.publicKey}"}`);
   expect(() => SecretKey.fromHex(`${key.toHex()}0`)).toThrow(/^expected a secret key of 64 hex digits$/);
+});
+
+test("a public key's text is read in any case, and never with a mistyped or missing character", () => {
+  const { public_key } = deriveFullKey("ann");
+  const text = formatPublicKey(public_key);
+  expect(parsePublicKey(` ${text.toUpperCase()}\n`)).toBe(public_key);
+  expect(createAddKeyAction({ public_key: text, scope: "full" })).toEqual(
+    createAddKeyAction(deriveFullKey("ann")),
+  );
+  expect(createRemoveKeyAction(text)).toEqual(createRemoveKeyAction(public_key));
+  expect(() => parsePublicKey(public_key)).toThrow("no valid checksum");
+  for (let index = 0; index < text.length; index++)
+    for (const character of ["", ..."0123456789abcdefghijklmnopqrstuvwxyz".split("")]) {
+      const mistyped = `${text.slice(0, index)}${character}${text.slice(index + 1)}`;
+      if (mistyped !== text) expect(() => parsePublicKey(mistyped)).toThrow("no valid checksum");
+    }
+  expect(() => createSetKeysAction("ann", [{ public_key: `${text}q`, scope: "full" }], 1)).toThrow(
+    "checksum",
+  );
 });

@@ -1,8 +1,9 @@
-/** Long outages, recoveries that abandon blocks, and nodes of earlier releases. */
+/** Long outages, and recoveries that abandon blocks. */
 
+import { decodeTransaction } from "@meterchain/client";
 import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 
-import { raceTimeout } from "../src/timers.js";
+import { raceTimeout, sleep } from "../src/timers.js";
 import {
   connectPlayer,
   createClient,
@@ -90,74 +91,69 @@ describe("during an outage", () => {
 });
 
 describe("after a recovery", () => {
+  const RESUME_HEIGHT = 40;
+
   /** Returns a node whose blocks' ids consist of the digit `branch.digit`. */
-  function createNode(branch: { digit: string; knowsAfter?: boolean }, fields: Partial<ScriptedNode> = {}) {
+  function createNode(branch: { digit: string }, fields: Partial<ScriptedNode> = {}) {
     const node = new ScriptedNode(fields);
     node.overrideBody = ({ pathname, searchParams }) => {
       if (!/blocks|stream/.test(pathname)) return undefined;
       const [id, after] = [branch.digit.repeat(64), searchParams.get("after")];
-      if (after && !branch.knowsAfter) return createError("malformed");
-      if (after && !after.endsWith(id)) return createError("branch_abandoned");
       const height = after
         ? parseInt(after) + 1
         : Number(searchParams.get("from_height") ?? pathname.split("/")[3]);
-      return height > node.height
-        ? createError("not_found", true)
-        : { height, slot: height, id, transactions: [] };
+      if (
+        Number(searchParams.get("incarnation") ?? Infinity) < node.incarnation &&
+        height - 1 > RESUME_HEIGHT
+      )
+        return createError("branch_abandoned");
+      if (height > node.height) return createError("not_found", true);
+      if (after && !after.endsWith(id)) return createError("branch_abandoned");
+      return { height, slot: height, id, transactions: [] };
     };
     return node;
   }
 
-  test.each([true, false])(
-    "an open subscription fails, if the node knows `after` or not (%s)",
-    async (knowsAfter) => {
-      const branch = { digit: "a", knowsAfter };
-      const blocks = createClient([createNode(branch)]).subscribeBlocks({ fromHeight: 50 });
-      for (const height of [50, 51])
-        expect(await getOutcome(blocks.next())).toMatchObject({ value: { height } });
-      branch.digit = "b";
-      expect(await getOutcome(blocks.next())).toMatchObject({ name: "ApiError", code: "branch_abandoned" });
-    },
-  );
+  /** Returns the outcome of `operation`, or undefined after two minutes. */
+  function awaitOutcome(operation: Promise<unknown>): Promise<unknown> {
+    return getOutcome(
+      raceTimeout(
+        operation.catch((error: unknown) => error),
+        120_000,
+      ),
+    );
+  }
+
+  test.each([
+    ["its block was replaced", 50, { height: 100 }, { name: "ApiError", code: "branch_abandoned" }],
+    ["its block is above the new head", 50, { height: 45 }, { name: "ApiError", code: "branch_abandoned" }],
+    ["its block has survived", RESUME_HEIGHT, { height: 45 }, { value: { height: RESUME_HEIGHT + 1 } }],
+  ])("an open subscription learns whether %s", async (_, fromHeight, head, expected) => {
+    const node = createNode({ digit: "a" });
+    const blocks = createClient([node]).subscribeBlocks({ fromHeight });
+    await getOutcome(blocks.next());
+    Object.assign(node, { ...head, incarnation: 1 });
+    expect(await awaitOutcome(blocks.next())).toMatchObject(expected);
+  });
+
+  test("a subscription that has had no block yet fails if its start is abandoned", async () => {
+    const node = createNode({ digit: "a" });
+    setTimeout(() => Object.assign(node, { height: 45, incarnation: 1 }), 1_000);
+    const blocks = createClient([node]).subscribeBlocks();
+    expect(await awaitOutcome(blocks.next())).toMatchObject({ code: "branch_abandoned" });
+  });
 
   test.each([
     ["continues on its branch", { height: 50, slot: 50 }, { value: { height: 51 } }],
     ["fails if its block was replaced", { height: 50, slot: 49 }, { code: "branch_abandoned" }],
     ["fails if its block is above the new head", { height: 150, slot: 99 }, { code: "branch_abandoned" }],
+    ["fails if its branch had later slots", { height: 150, slot: 7_300 }, { code: "branch_abandoned" }],
     ["waits for a node that is behind", { height: 150, slot: 150 }, { value: { height: 151 } }],
   ])("a subscription from a saved position %s", async (_, after, expectedOutcome) => {
-    for (const knowsAfter of [true, false]) {
-      const node = createNode({ digit: "a", knowsAfter });
-      if ("value" in expectedOutcome) setTimeout(() => (node.height = 200), 60_000);
-      const blocks = createClient([node]).subscribeBlocks({ after });
-      expect(
-        await getOutcome(
-          raceTimeout(
-            blocks.next().catch((error: unknown) => error),
-            120_000,
-          ),
-        ),
-      ).toMatchObject(expectedOutcome);
-    }
-  });
-
-  test("an open client that has read only rows since the fork reads the new branch", async () => {
-    const node = new ScriptedNode({ headSlot: 100 });
-    const { game } = await connectPlayer([node]);
-    node.overrideBody = () => ({
-      value: "heal",
-      ready: true,
-      final_height: node.height,
-      final_slot: node.height === 200 ? node.headSlot : undefined,
-    });
-    for (const [height, headSlot, expectedOutcome] of [
-      [600, 600, "heal"],
-      [200, 599, expect.objectContaining({ code: "node_behind" })],
-      [200, 601, "heal"],
-    ] as const) {
-      Object.assign(node, { height, headSlot });
-      expect(await getOutcome(game.getRow("moves", ["alice"]))).toEqual(expectedOutcome);
-    }
+    const node = createNode({ digit: "a" }, { incarnation: 1 });
+    if ("value" in expectedOutcome) setTimeout(() => (node.height = 200), 60_000);
+    const blocks = createClient([node]).subscribeBlocks({ after });
+    expect(await awaitOutcome(blocks.next())).toMatchObject(expectedOutcome);
   });
 
   test.each([false, true])(
@@ -183,27 +179,77 @@ describe("after a recovery", () => {
     expect(await getOutcome(client.getAccountHistory("alice"))).toMatchObject({ height: 100 });
   });
 
-  test("an open client reads the new branch, whose slot is later and whose height is lower", async () => {
-    const node = new ScriptedNode({ height: 600 });
-    const client = createClient([node]);
+  test("an open client reads the new branch at once, and then never the abandoned one", async () => {
+    const [node, forgottenNode] = [new ScriptedNode({ height: 600 }), new ScriptedNode({ height: 700 })];
+    const client = createClient([node, forgottenNode], { allowStaleReads: true });
     await client.getAccount("alice");
-    node.height = 200;
-    node.overrideBody = ({ pathname }) =>
-      pathname === "/v1/status" ? { ready: true, final_height: 200, final_slot: 601 } : undefined;
-    expect(await getOutcome(client.getAccount("alice"))).toMatchObject({ height: 200 });
+    Object.assign(node, { height: 200, incarnation: 3 });
+    expect(await client.getAccount("alice")).toMatchObject({ height: 200 });
+    expect(client.getFreshness()).toMatchObject({ height: 200, incarnation: 3 });
+    node.isDown = true;
+    expect(await getOutcome(client.getAccount("alice"))).toMatchObject({ code: "node_stale" });
   });
 
-  test("a client without a slot to compare fails once, and then forgets a height that is five minutes old", async () => {
+  test("a lower height without a higher incarnation is never taken for a recovery", async () => {
     const node = new ScriptedNode({ height: 600 });
     const client = createClient([node]);
     await client.getAccount("alice");
-    node.height = 200;
-    const readAccount = () => getOutcome(client.getAccount("alice"));
-    for (const delayMs of [0, 0, 300_000]) {
-      await vi.advanceTimersByTimeAsync(delayMs);
-      expect(await readAccount()).toMatchObject({ code: "node_behind" });
-    }
-    expect(await readAccount()).toMatchObject({ height: 200 });
+    Object.assign(node, { height: 200, fields: { final_slot: 601 } });
+    await vi.advanceTimersByTimeAsync(600_000);
+    for (let index = 0; index < 2; index++)
+      expect(await getOutcome(client.getAccount("alice"))).toMatchObject({ code: "node_behind" });
+  });
+
+  test.each([
+    [4, undefined],
+    [5, 2],
+  ])(
+    "an open client signs no expiry of the abandoned branch at protocol version %i",
+    async (protocolVersion, incarnation) => {
+      const node = new ScriptedNode({ height: 7_300, protocolVersion, result: EXECUTED });
+      const { client, heal } = await connectPlayer([node]);
+      await client.sendAction(PLAYER, heal);
+      Object.assign(node, { height: 100, incarnation: 2 });
+      for (let index = 0; index < 2; index++) {
+        await getOutcome(client.sendAction(PLAYER, heal));
+        const signed = decodeTransaction({ transaction: node.submissions.at(-1) ?? "" });
+        expect([signed.expiry_slot < 300, signed.incarnation]).toEqual([true, incarnation]);
+      }
+    },
+  );
+
+  test("a call whose reads span a recovery is planned again", async () => {
+    const node = new ScriptedNode({ height: 7_300, protocolVersion: 5, result: EXECUTED });
+    const { client, heal } = await connectPlayer([node], {
+      async fetch(url, init) {
+        if (url.pathname.startsWith("/v1/accounts")) {
+          await sleep(100);
+          Object.assign(node, { height: 100, incarnation: 1 });
+        }
+        return node.createResponse(url, init);
+      },
+    });
+    await getOutcome(client.sendAction(PLAYER, heal));
+    const signed = node.submissions.map((transaction) => decodeTransaction({ transaction }));
+    expect(signed).toMatchObject([{ expiry_slot: 219n, incarnation: 1 }]);
+  });
+
+  test("an admitted transaction of an earlier incarnation is reported by name, and is not signed again", async () => {
+    const node = new ScriptedNode({ protocolVersion: 5 });
+    const { client, heal } = await connectPlayer([node]);
+    const result = { status: "refused", ...createError("wrong_incarnation") };
+    setTimeout(() => Object.assign(node, { incarnation: 1, result }), 2_000);
+    expect(await getOutcome(client.sendAction(PLAYER, heal))).toMatchObject({ code: "wrong_incarnation" });
+    expect(new Set(node.submissions).size).toBe(1);
+  });
+
+  test("a stored transaction of an earlier incarnation does not stop the next call", async () => {
+    const node = new ScriptedNode({ height: 7_300, protocolVersion: 5 });
+    const { client, heal } = await connectPlayer([node]);
+    expect(await getOutcome(client.sendAction(PLAYER, heal))).toMatchObject({ code: "unknown_outcome" });
+    Object.assign(node, { height: 100, incarnation: 1, result: { status: "unknown" } });
+    node.onSubmission = () => (node.result = EXECUTED);
+    expect(await getOutcome(client.sendAction(PLAYER, heal))).toEqual(EXECUTED.receipt);
   });
 
   test("a stale node's receipt does not decide a transaction", async () => {
@@ -212,92 +258,5 @@ describe("after a recovery", () => {
       new ScriptedNode({ isStale: true, result: EXECUTED }),
     ]);
     expect(await getOutcome(client.sendAction(PLAYER, heal))).toMatchObject({ code: "unknown_outcome" });
-  });
-});
-
-describe("with a node of an earlier release", () => {
-  test("totals fail unless its history covers the range", async () => {
-    const node = new ScriptedNode({ firstHeight: 40 });
-    node.overrideBody = ({ pathname }) =>
-      pathname === "/v1/blocks/40" ? { height: 40, slot: 40 } : undefined;
-    const readTotals = (from?: Date) => getOutcome(createClient([node]).getAccountTotals("alice", { from }));
-    for (const from of [undefined, new Date(19_500)])
-      expect(await readTotals(from)).toMatchObject({ code: "history_unavailable" });
-    expect(await readTotals(new Date(20_000))).toMatchObject({ first_height: 40 });
-  });
-
-  const oldTotal = { contract: "game", action: "play", executed_count: 1, charged_us: 70 };
-  const newTotal = { ...oldTotal, charged_us: 0, sponsored_us: 70, failed_call_count: 0 };
-
-  test.each([
-    ["a player's rows", [oldTotal], 2],
-    ["a player's rows behind a proxy that takes the status from another node", [oldTotal], 3],
-    ["a sponsor's empty page", [], 2],
-  ])("totals skip release 0.2.0, given %s", async (_, totals, max_protocol_version) => {
-    const oldNode = new ScriptedNode({ protocolVersion: 2, fields: { totals, max_protocol_version } });
-    const newNode = new ScriptedNode({
-      protocolVersion: 2,
-      fields: { totals: [newTotal], max_protocol_version: 3 },
-    });
-    const readTotals = (nodes: ScriptedNode[]) => getOutcome(createClient(nodes).getAccountTotals("alice"));
-    expect(await readTotals([oldNode, newNode])).toMatchObject({ totals: [newTotal] });
-    expect(await readTotals([oldNode])).toMatchObject({ code: "history_unavailable" });
-  });
-
-  test.each([2, 3, 4])(
-    "a sponsor's totals and history are complete behind a round-robin proxy of %i nodes, one of them upgraded",
-    async (nodeCount) => {
-      const oldNode = new ScriptedNode({
-        protocolVersion: 2,
-        fields: { totals: [], max_protocol_version: 2 },
-      });
-      const fields = {
-        totals: [newTotal],
-        transactions: [
-          { ...EXECUTED.receipt, sponsor: "alice", scaled_usage_after: "0", used_us_after: "0", events: [] },
-        ],
-        max_protocol_version: 4,
-      };
-      const newNode = new ScriptedNode({ protocolVersion: 2, headSlot: 100, fields });
-      const createProxyClient = () => {
-        let requestCount = 0;
-        const fetch = (url: URL, init: RequestInit) =>
-          Promise.resolve((requestCount++ % nodeCount === 1 ? newNode : oldNode).createResponse(url, init));
-        return createClient([oldNode], { fetch });
-      };
-      expect(await getOutcome(createProxyClient().getAccountTotals("alice"))).toMatchObject({
-        totals: [newTotal],
-      });
-      oldNode.fields = {};
-      newNode.fields = { transactions: fields.transactions };
-      expect(await getOutcome(createProxyClient().getAccountHistory("alice"))).toMatchObject({
-        transactions: [{ sponsor: "alice" }],
-      });
-    },
-  );
-
-  test.each([
-    [1, { transactions: [] }],
-    [2, { code: "history_unavailable" }],
-    [3, { transactions: [] }],
-  ])(
-    "a page without a slot at a block of protocol version %i gives %o",
-    async (protocol_version, expected) => {
-      // The chain has activated version 3 after the page's block.
-      const overrideBody = ({ pathname }: URL) =>
-        ({ "/v1/blocks/100": { epoch: 7 }, "/v1/epochs/7": { protocol_version } })[pathname];
-      const client = createClient([new ScriptedNode({ protocolVersion: 3, overrideBody })]);
-      expect(await getOutcome(client.getAccountHistory("alice"))).toMatchObject(expected);
-    },
-  );
-
-  test("a history continues from a newer node's cursor", async () => {
-    const overrideBody = (url: URL) =>
-      /^\/v1\/(blocks|epochs)\//.test(url.pathname) || url.searchParams.get("cursor") === "7-2"
-        ? undefined
-        : createError("malformed");
-    const client = createClient([new ScriptedNode({ overrideBody })]);
-    const page = client.getAccountHistory("alice", { cursor: `7-2-90-95-${"a".repeat(64)}` });
-    expect(await getOutcome(page)).toMatchObject({ height: 90 });
   });
 });

@@ -12,7 +12,7 @@ const ABI: Abi = {
   events: [{ name: "paid", fields: [{ name: "to", type: "name" }] }],
   errors: [],
 };
-const EVENT = { contract: "game", name: "paid", data: { to: "bob" } };
+const EVENT = { contract: "game", name: "paid", data: { to: "bob" }, topics: [] };
 
 async function connectContract(overrideBody?: ScriptedNode["overrideBody"]) {
   const client = createClient([
@@ -62,11 +62,9 @@ test("the row of a table without key parts is read", async () => {
   expect(await game.getRow("supply", [])).toBe(77);
 });
 
-test("an event without a list of topics is not taken for a mismatch", async () => {
+test("an event matches only the topics that the node lists", async () => {
   const { game } = await connectContract();
-  const createReceipt = (topics?: string[]) => ({ events: [{ ...EVENT, topics }] }) as Receipt;
-  expect(() => game.getEvents(createReceipt(), "paid", "bob")).toThrow("has sent no topics");
-  expect(game.getEvents(createReceipt(), "paid", "ann")).toEqual([]);
+  const createReceipt = (topics: string[]) => ({ events: [{ ...EVENT, topics }] }) as Receipt;
   expect(game.getEvents(createReceipt([]), "paid", "bob")).toEqual([]);
   expect(game.getEvents(createReceipt(["bob"]), "paid", "bob")).toEqual([EVENT.data]);
 });

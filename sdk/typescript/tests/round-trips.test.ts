@@ -81,7 +81,7 @@ function deployWorker(account: string, { baseCount = 0, argumentType = "u8" } = 
       (call $draw_random (i32.const 48) (i32.const 4))
       (call $work))
     (@custom "meterchain.abi" ${JSON.stringify(JSON.stringify(workerAbi))}))`;
-  return deploySource(devnet, account, source);
+  return deploySource(devnet, account, source, argumentType === "u8" ? [] : ["action:work"]);
 }
 
 async function setCount(contract: string, count: number): Promise<void> {
@@ -136,6 +136,7 @@ test.each(["work", "gamble"])(
   "a jump in the cost of %s takes no further request or attempt",
   async (action) => {
     await deployWorker(action);
+    await devnet.runCommand(`contract set-draw-limit ${action} 400000000`);
     const { client, player, takePaths } = await connectPlayer("player2");
     const worker = await client.loadContract(action);
     const callWorker = async () =>

@@ -10,6 +10,9 @@ import {
 } from "@meterchain/client";
 import { vi } from "vitest";
 
+/** On the fake clock. */
+const MAX_OPERATION_MS = 600_000;
+
 export const CHAIN_ID = "aa".repeat(32);
 export const PLAYER = { account: "alice", keys: [SecretKey.generate()] };
 
@@ -35,12 +38,11 @@ export const EXECUTED = {
   receipt: { outcome: "executed", height: 100, slot: 100, charged_us: 0, inputs: [], return_value: null },
 };
 
-/** A node whose slot equals its height, unless `headSlot` is set. */
+/** A node whose slot equals its height. */
 export class ScriptedNode {
   chainId = CHAIN_ID;
   height = 100;
-  /** The value of `Meterchain-Slot`, which release 0.3.0 does not send. */
-  headSlot: number | undefined;
+  incarnation = 0;
   epoch = 0;
   /** These replace fields of every read's answer. */
   fields: object = {};
@@ -48,7 +50,6 @@ export class ScriptedNode {
   isStale = false;
   isDown = false;
   hasHeaders = true;
-  hasTopics = true;
   protocolVersion = 1;
   /** A transaction with a higher `max_cpu_us` is refused as `pending_limit`. */
   unreservedUs = Infinity;
@@ -75,7 +76,7 @@ export class ScriptedNode {
     const headers = {
       "meterchain-chain-id": this.chainId,
       "meterchain-height": String(this.height),
-      ...(this.headSlot !== undefined && { "meterchain-slot": String(this.headSlot) }),
+      "meterchain-incarnation": String(this.incarnation),
       "meterchain-epoch": String(this.epoch),
       "meterchain-stale": String(this.isStale),
       "meterchain-age-ms": "0",
@@ -112,7 +113,6 @@ export class ScriptedNode {
     if (pathname.startsWith("/v1/blocks/")) return { height: ++this.height, transactions: [] };
     if (pathname.endsWith("/abi"))
       return versions.findLast((version) => version.activation_slot <= height)?.abi ?? {};
-    if (pathname === "/v1/history" && !this.hasTopics) return createError("not_found");
     if (pathname.endsWith("/nobody")) return createError("unknown_account");
     const createUsage = (available_us = 1e12) => ({
       allowance_us: 0,
@@ -139,6 +139,7 @@ export class ScriptedNode {
       cpu: createUsage(this.allowancesUs[pathname.replace("/v1/accounts/", "")]),
       ...{
         threshold: 1,
+        ...{ revocation_count: 0, recovery_count: 0, revoked_key_count: 0, revoked_keys: [] },
         keys: PLAYER.keys.map(({ publicKey }) => ({ public_key: publicKey, scope: "full" })),
       },
       ...{ sponsored_cpu: createUsage(), storage_quota_bytes: 0 },
@@ -173,7 +174,11 @@ export async function connectPlayer(nodes: ScriptedNode[], options: ClientOption
 export async function getOutcome(operation: Promise<unknown>): Promise<unknown> {
   const outcomes: unknown[] = [];
   void operation.catch((error: unknown) => error).then((outcome) => outcomes.push(outcome));
-  while (outcomes.length === 0) await vi.advanceTimersByTimeAsync(100);
+  const deadline = performance.now() + MAX_OPERATION_MS;
+  while (outcomes.length === 0) {
+    if (performance.now() > deadline) throw new Error(`no outcome after ${MAX_OPERATION_MS} ms`);
+    await vi.advanceTimersByTimeAsync(100);
+  }
   return outcomes[0];
 }
 

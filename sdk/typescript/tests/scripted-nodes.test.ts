@@ -37,14 +37,6 @@ describe("a read", () => {
     );
   });
 
-  test("never goes backwards to a node that sends no headers", async () => {
-    const ahead = new ScriptedNode({ height: 76 });
-    const client = createClient([ahead, new ScriptedNode({ height: 7, hasHeaders: false })]);
-    await client.getStatus();
-    ahead.isDown = true;
-    expect(await getOutcome(client.getAccountHistory("alice"))).toMatchObject({ code: "node_behind" });
-  });
-
   test("prefers a current node, and then the least stale one", async () => {
     const current = new ScriptedNode({ height: 5 });
     const staleNodes = [10, 30, 20].map((height) => new ScriptedNode({ height, isStale: true }));
@@ -57,13 +49,6 @@ describe("a read", () => {
   test("does not report an account as unknown from stale state", async () => {
     const client = createClient([new ScriptedNode({ isStale: true })]);
     expect(await getOutcome(client.getAccount("nobody"))).toMatchObject({ code: "node_stale" });
-  });
-
-  test("by topic skips the nodes that lack topics", async () => {
-    const oldNode = new ScriptedNode({ hasTopics: false });
-    const readHistory = (nodes: ScriptedNode[]) => getOutcome(createClient(nodes).getTopicHistory("alice"));
-    expect(await readHistory([oldNode, new ScriptedNode()])).toMatchObject({ transactions: [] });
-    expect(await readHistory([oldNode, oldNode])).toMatchObject({ code: "not_found" });
   });
 
   test("of a history comes from the node with the longest one, in any order of URLs", async () => {

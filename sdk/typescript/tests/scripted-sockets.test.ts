@@ -15,6 +15,7 @@ interface Subscription {
   subscription: number;
   from_height: number;
   skip_empty: boolean;
+  incarnation?: number;
 }
 
 function createError(code: string, retryable = true) {
@@ -94,6 +95,7 @@ class ScriptedNode {
   /** When the node notices that its parent is silent. */
   disconnectionTime = Infinity;
   httpRequestCount = 0;
+  incarnation = 0;
   readonly urls: string[] = [];
   readonly sockets = new Set<ScriptedSocket>();
 
@@ -126,13 +128,14 @@ class ScriptedNode {
 
 class ScriptedSocket extends EventTarget {
   isTerminated = false;
+  minimumHeight = 0;
   readonly receivedTypes: string[] = [];
   #results: ReturnType<ScriptedNetwork["includeTransaction"]>[] = [];
   readonly #subscriptions = new Map<number, Subscription>();
 
   constructor(
     readonly node: ScriptedNode,
-    url: string,
+    readonly url: string,
   ) {
     super();
     node.urls.push(url);
@@ -153,11 +156,15 @@ class ScriptedSocket extends EventTarget {
         this.sendToClient({ type: "result", id, status: "refused", error: createError(node.refusalCode) });
       else if (!node.fault) this.#results.push(node.network.includeTransaction(transaction));
     } else {
-      const message = JSON.parse(data) as Subscription & { type: string; after?: string };
+      const message = JSON.parse(data) as Subscription & { type: string; after?: string; height: number };
       if (message.after) message.from_height = parseInt(message.after) + 1;
       this.receivedTypes.push(message.type);
+      if (message.type === "set_min_height") this.minimumHeight = message.height;
       if (message.type === "get_status") this.#sendStatus();
-      if (message.type === "subscribe") this.#subscriptions.set(message.subscription, message);
+      if (message.type === "subscribe" && (message.incarnation ?? Infinity) < node.incarnation) {
+        const error = createError("branch_abandoned", false);
+        this.sendToClient({ type: "unsubscribed", subscription: message.subscription, error });
+      } else if (message.type === "subscribe") this.#subscriptions.set(message.subscription, message);
       if (message.type === "unsubscribe") this.#subscriptions.delete(message.subscription);
     }
     if (!node.fault) this.sendFinalMessages();
@@ -199,7 +206,16 @@ class ScriptedSocket extends EventTarget {
     }));
     const is_connected = performance.now() < this.node.disconnectionTime;
     const age_ms = performance.now() - this.node.blockTime;
-    this.sendToClient({ type: "status", chain_id: CHAIN_ID, height: 0, age_ms, is_connected, subscriptions });
+    const { incarnation } = this.node;
+    this.sendToClient({
+      type: "status",
+      chain_id: CHAIN_ID,
+      incarnation,
+      height: 0,
+      age_ms,
+      is_connected,
+      subscriptions,
+    });
   }
 }
 
@@ -265,8 +281,9 @@ describe.each(["killed", "draining", "frozen", "partitioned"] as const)("a node 
     expect(outcome).toMatchObject({ outcome: "executed" });
     // The block after the failover ends the wait, so the delay is in whole slots.
     expect(durationMs - (SLOT_MS - offsetMs)).toBeLessThanOrEqual(2 * SLOT_MS + 10);
-    const [url] = network.nodes.slice(1).flatMap((node) => node.urls);
-    expect(url).toContain(`chain_id=${CHAIN_ID}&min_height=${(earlierReceipt as { height: number }).height}`);
+    const [socket] = network.nodes.slice(1).flatMap((node) => [...node.sockets]);
+    expect(socket?.url).toContain(`chain_id=${CHAIN_ID}`);
+    expect(socket?.minimumHeight).toBe((earlierReceipt as { height: number }).height);
   });
 
   test("is left within a second by a subscriber, without a gap or a repeat", async () => {
@@ -431,4 +448,16 @@ test("outside a page, an unused connection closes", async () => {
   expect(network.getNode(0).sockets.size).toBe(1);
   await vi.advanceTimersByTimeAsync(2_000);
   expect(network.getNode(0).sockets.size).toBe(0);
+});
+
+test("after a recovery, a feed fails, and a move is sent without the abandoned height", async () => {
+  const network = new ScriptedNetwork(2);
+  const client = network.createClient();
+  const blocks = client.subscribeBlocks({ fromHeight: 10 });
+  await measureOperation(blocks.next());
+  network.getNode(1).incarnation = 1;
+  network.getNode(0).injectFault("killed");
+  expect((await measureOperation(blocks.next())).outcome).toMatchObject({ code: "branch_abandoned" });
+  await playMove(network, client);
+  expect([...network.getNode(1).sockets]).toMatchObject([{ minimumHeight: 0 }]);
 });

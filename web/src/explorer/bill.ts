@@ -19,7 +19,7 @@ export function hasResourceCharge(protocolVersion: number): boolean {
 
 /** Says which rule set the bill. `ceilingUs` is the top of the receipt's fuel band. */
 export function describeBill(
-  { outcome, error_code, cpu_us, resource_us = 0 }: Bill,
+  { outcome, error_code, cpu_us, resource_us }: Bill,
   ceilingUs: number,
   protocolVersion: number,
 ): string {

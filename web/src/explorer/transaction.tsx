@@ -85,7 +85,7 @@ export function TransactionPage({ id, chain }: { id: string; chain: ChainInfo })
 
 /** Shows the bill under the parameters and the protocol version of the receipt's own epoch. */
 function BillingPanel({ receipt }: { receipt: Receipt }) {
-  const { height, sponsor, resource_us = 0, cold_key_count = 0 } = receipt;
+  const { height, sponsor, resource_us, cold_key_count } = receipt;
   const query = useQuery(useCallback(() => loadEpoch(height), [height]));
   return (
     <Panel title="Billing">

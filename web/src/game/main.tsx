@@ -21,7 +21,12 @@ const KEPT_KEY_MESSAGE =
   "You are signed out. The session key could not be removed, and expires within an hour.";
 
 function loadGame() {
-  return Promise.all([client.getChain(), client.loadContract(CONTRACT_NAME, abi)]);
+  // The contract of a chain from before release 0.5.0 lacks this action.
+  const requiredAbi = { ...abi, actions: abi.actions.filter(({ name }) => name !== "claim_coins") };
+  return Promise.all([
+    client.getChain(),
+    client.loadContract(CONTRACT_NAME, requiredAbi as unknown as typeof abi),
+  ]);
 }
 
 /** Removing a key takes a full key. Without one, the discarded key just expires. */

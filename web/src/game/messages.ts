@@ -26,10 +26,15 @@ const MESSAGES = new Map([
   ],
   ["insufficient_balance", "You do not have enough coins. Packs are free."],
   ["chest_already_bought", "You already have a chest. Open it before you buy another."],
+  ["coins_already_claimed", "You have had your first coins already."],
   ["no_chest", "You have no chest to open."],
   ["reveal_too_early", "The chest is not ready yet. Try again in a moment."],
   ["reveal_expired", "The chest has expired and can no longer be opened."],
   ["invalid_signature", "Your session is no longer valid. End it and start a new one."],
+  [
+    "wrong_incarnation",
+    "The chain was restored from a backup, so this did not go through. You can try again.",
+  ],
   ["abi_mismatch", "The game has been updated. Reload the page."],
   ["expired", "It did not reach the chain in time, and nothing was charged. You can try again."],
   [

@@ -16,6 +16,7 @@ const PENDING_MESSAGES = new Map([
   ["open_pack", "Your pack is pending."],
   ["buy_chest", "Your purchase is pending."],
   ["open_chest", "Opening your chest is pending."],
+  ["claim_coins", "Your claim is pending."],
 ]);
 
 interface OfferProps {
@@ -42,8 +43,14 @@ export function PackOffer(props: OfferProps) {
   );
 }
 
-export function ChestOffer({ revealHeight, ...props }: OfferProps & { revealHeight: bigint | undefined }) {
-  const { account, chain } = props;
+interface ChestOfferProps extends OfferProps {
+  revealHeight: bigint | undefined;
+  /** Whether the player has never had coins, and the contract gives them to such a player. */
+  canClaimCoins: boolean;
+}
+
+export function ChestOffer({ revealHeight, canClaimCoins, ...props }: ChestOfferProps) {
+  const { account, chain, purchases, isCurrent } = props;
   function describeChest(): Pick<OfferDisplayProps, "label" | "action"> & { notice?: ComponentChildren } {
     if (revealHeight === undefined) return { label: "Buy a chest", action: "buy_chest" };
     const waitBlockCount = revealHeight - BigInt(account.height);
@@ -78,13 +85,23 @@ export function ChestOffer({ revealHeight, ...props }: OfferProps & { revealHeig
       title="Chest"
       rarity="legendary"
       path={CHEST_PATH}
-      actions={["buy_chest", "open_chest"]}
+      actions={["buy_chest", "open_chest", "claim_coins"]}
     >
       <p class="note">
         One item, rare or better, for 100 coins. You pay first, and the seed of a later block decides. Open it
         within a day.
       </p>
       {notice}
+      {canClaimCoins && (
+        <div class="controls">
+          <button
+            disabled={purchases.isBusy || !isCurrent}
+            onClick={(event) => purchases.handleClick("claim_coins", event)}
+          >
+            Claim your first coins
+          </button>
+        </div>
+      )}
     </Offer>
   );
 }

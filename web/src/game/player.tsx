@@ -21,6 +21,12 @@ const WAITING_REFRESH_INTERVAL_MS = 500;
 const SLOW_NODE_NOTICE_DELAY_MS = 2_000;
 const INVENTORY_PAGE_SIZE = 30n;
 
+/** For the actions that give no items. */
+const RESULT_TITLES = new Map([
+  ["buy_chest", "The chest is paid for"],
+  ["claim_coins", "You have the coins for a chest"],
+]);
+
 /** Loads the items before the serial number `requestedEnd`, by default the newest, in descending order. */
 async function loadInventory(
   { arcade, session: { account } }: GameContext,
@@ -42,7 +48,7 @@ async function loadInventory(
 
 async function loadPlayer(context: GameContext, inventoryEnd: bigint | undefined) {
   const { arcade, chain, session } = context;
-  const [account, { is_paused }, coinCount = 0n, chest, inventory] = await Promise.all([
+  const [account, { is_paused }, coinCount, chest, inventory] = await Promise.all([
     client.getAccount(session.account),
     client.getContractInfo(arcade.name),
     arcade.getRow("balances", [session.account]),
@@ -112,14 +118,20 @@ export function PlayerView({ arcade, chain, session, isLive }: GameContext & { i
             <Statistics
               values={{
                 Player: <a href={`explorer#/accounts/${account.name}`}>{account.name}</a>,
-                Coins: formatInteger(coinCount),
+                Coins: formatInteger(coinCount ?? 0n),
                 Items: formatInteger(inventory.itemCount),
                 "CPU used": formatMicroseconds(account.cpu.used_us),
               }}
             />
             <div class="columns">
               <PackOffer {...offerProps} />
-              <ChestOffer {...offerProps} revealHeight={chest?.reveal_height} />
+              <ChestOffer
+                {...offerProps}
+                revealHeight={chest?.reveal_height}
+                canClaimCoins={
+                  coinCount === undefined && arcade.abi.actions.some(({ name }) => name === "claim_coins")
+                }
+              />
             </div>
             {purchase && <ResultPanel key={purchase.receipt.id} arcade={arcade} {...purchase} />}
             <OwedPayouts
@@ -192,13 +204,14 @@ function getItems(arcade: GameContext["arcade"], receipt: Purchase["receipt"]): 
 
 function ResultPanel({ arcade, receipt, latencyMs }: Purchase & Pick<GameContext, "arcade">) {
   const items = getItems(arcade, receipt);
+  const title = RESULT_TITLES.get(receipt.action);
   const panelRef = useRef<HTMLElement>(null);
   useEffect(() => {
     panelRef.current?.scrollIntoView({ block: "nearest" });
   }, []);
   return (
     <section ref={panelRef} class="panel reveal" role="status">
-      {receipt.action === "buy_chest" ? <h2>The chest is paid for</h2> : <ItemList items={items} />}
+      {title ? <h2>{title}</h2> : <ItemList items={items} />}
       {receipt.failed_calls && (
         <p role="alert" class="warning">
           {receipt.calls

@@ -12,7 +12,7 @@ export const PACK_SIZE = 5;
 /** The default of Windows and macOS. A click that follows another within it is ignored. */
 const DOUBLE_CLICK_MS = 500;
 
-export type GameAction = "open_pack" | "buy_chest" | "open_chest";
+export type GameAction = "open_pack" | "buy_chest" | "open_chest" | "claim_coins";
 
 export interface Purchase {
   receipt: Receipt;

@@ -9,6 +9,6 @@ descriptors in place of 172.
 stand. Such a timeout does not probe a node that answers other checks.
 
 **Cost.** In a burst of more checks than fit into 500 ms, the rest are sent unchecked, so their refusals can
-[take until the expiry](../../open/refusal-waits-for-expiry.md).
+[take until the expiry](refusal-waits-for-expiry.md).
 
 **Test.** `sdk/typescript/tests/double-payments.test.ts`, "…200 concurrent calls make … checks, 64 at a time".

@@ -12,7 +12,7 @@ elsewhere. A replacement right after a refusal was rejected, because it signs a 
 
 **Fix.** A repeated call first reads its sender and its sponsor, and without a WebSocket its contract. The header
 `Meterchain-Epoch`, which release 0.3.0 lacks, reveals new parameters. If the answers take over half of the response
-timeout, the estimate stands. [Later refusals](../../open/refusal-waits-for-expiry.md) still take until the expiry.
+timeout, the estimate stands. [Later refusals](refusal-waits-for-expiry.md) still take until the expiry.
 
 **Cost.** One more round trip and one to three reads for each repeated call, and an HTTP connection beside each player's
 WebSocket, for which HAProxy's `maxconn` is doubled. With 100 players on one busy machine, the median move took 226 to

@@ -4,7 +4,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 
-import { removeAccountBase } from "../account.js";
+import { removeChangeGuard } from "../account.js";
 import type { ErrorBody, SignedTransaction } from "../models.js";
 import { type Entries, listSuffixes, parseEntry } from "../storage/entry-store.js";
 import type { Transaction } from "../transaction.js";
@@ -54,7 +54,7 @@ interface ReplacementRecord {
 export function hashIntent(intent: Intent): string {
   const { sender, contract, action } = intent;
   return hex.encode(
-    sha256(concatBytes(utf8ToBytes(`${sender} ${contract} ${action} `), removeAccountBase(intent))),
+    sha256(concatBytes(utf8ToBytes(`${sender} ${contract} ${action} `), removeChangeGuard(intent))),
   );
 }
 

@@ -20,6 +20,9 @@ import {
 } from "./collector.js";
 import { type TransactionWatcher, Watcher } from "./watcher.js";
 
+/** `retryTimeoutMs` may be 0, and a browser can take seconds to open a database. */
+const MIN_STORAGE_TIMEOUT_MS = 5_000;
+
 type SubmitOptions = SubmissionOptions & { timeoutMs: number; mayBeReplaced: boolean };
 
 export interface CallContext {
@@ -47,7 +50,7 @@ export class Outbox {
 
   constructor(transport: Transport, storage: Entries | undefined) {
     this.#transport = transport;
-    this.#calls = new CallStore(storage, transport.retryTimeoutMs);
+    this.#calls = new CallStore(storage, Math.max(MIN_STORAGE_TIMEOUT_MS, transport.retryTimeoutMs));
     this.#collector = new Collector(transport, this.#calls);
   }
 

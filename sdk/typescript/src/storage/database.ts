@@ -1,5 +1,6 @@
 /** IndexedDB's requests as promises that end within a timeout. */
 
+import { startTimer } from "../timers.js";
 import { StorageError } from "./entry-store.js";
 
 /** Opens the database `name`. Without `createSchema`, one that does not exist is not created, and gives undefined. */
@@ -42,7 +43,7 @@ export function runTransaction(
 ): Promise<void> {
   const controller = new AbortController();
   const { signal } = controller;
-  let timer: ReturnType<typeof setTimeout> | undefined;
+  let cancelTimer: (() => void) | undefined;
   return new Promise<void>((resolve, reject) => {
     let isCommitting = false;
     let activeTransaction: IDBTransaction | undefined;
@@ -50,7 +51,7 @@ export function runTransaction(
       const message = `the IndexedDB database ${databaseName} ${reason}`;
       reject(new StorageError(message, { cause, mayBeWritten: isCommitting }));
     };
-    timer = setTimeout(() => {
+    cancelTimer = startTimer(() => {
       failTransaction(`has not answered for ${timeoutMs} ms`);
       if (!isCommitting) activeTransaction?.abort();
     }, timeoutMs);
@@ -80,7 +81,7 @@ export function runTransaction(
         );
       });
   }).finally(() => {
-    clearTimeout(timer);
+    cancelTimer?.();
     controller.abort();
   });
 }

@@ -1,0 +1,161 @@
+/** Refusals from protocol version 5 on, which are reported at once because a retry reuses the idempotency key. */
+
+import { type ClientOptions, createAddKeyAction, decodeTransaction, SecretKey } from "@meterchain/client";
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
+
+import {
+  connectPlayer,
+  createClient,
+  createError,
+  EXECUTED,
+  getOutcome,
+  PLAYER,
+  REFUSED,
+  ScriptedNode,
+  watchTransactions,
+} from "./scripted-node.js";
+
+beforeEach(() => void vi.useFakeTimers());
+afterEach(() => void vi.useRealTimers());
+
+const REFUSAL = { name: "ApiError", code: "allowance_exceeded" };
+
+/** Returns how many of the node's submissions could run. */
+function countIdentities(node: ScriptedNode): number {
+  const transactions = node.submissions.map((transaction) => decodeTransaction({ transaction }));
+  return new Set(transactions.map(({ salt, expiry_slot, args }) => `${salt} ${expiry_slot} ${args.join()}`))
+    .size;
+}
+
+/** Returns a node that refuses each submission, and that knows no transaction until it has accepted one. */
+function createNode() {
+  const node = new ScriptedNode({ protocolVersion: 5, result: REFUSED });
+  const acceptSubmissions = () => {
+    node.result = { status: "unknown" };
+    node.onSubmission = () => (node.result = EXECUTED);
+  };
+  return { node, acceptSubmissions };
+}
+
+async function connectTab(node: ScriptedNode, options: ClientOptions = {}) {
+  const { client, heal } = await connectPlayer([node], options);
+  return {
+    client,
+    sendAction: () => client.sendAction(PLAYER, heal),
+    submitTransaction: async () => client.submitTransaction(await client.signAction(PLAYER, heal)),
+    submitBatch: async () => (await client.submitBatch([await client.signAction(PLAYER, heal)]))[0],
+  };
+}
+
+test.each([
+  ["sendAction", "sendAction"],
+  ["submitTransaction", "submitTransaction"],
+  ["submitBatch", "sendAction"],
+  ["sendAction", "submitTransaction"],
+] as const)(
+  "%s reports a refusal at once, and a retry by %s after a reload has the same id",
+  async (first, retry) => {
+    const [{ node, acceptSubmissions }, storage] = [createNode(), {}];
+    const startTime = performance.now();
+    expect(await getOutcome((await connectTab(node, { storage }))[first]())).toMatchObject(REFUSAL);
+    expect(performance.now() - startTime).toBeLessThanOrEqual(100);
+    node.height += 10;
+    const tab = await connectTab(node, { storage });
+    expect(await getOutcome(tab[retry]())).toMatchObject(REFUSAL);
+    acceptSubmissions();
+    expect(await getOutcome(tab[retry]())).toEqual(EXECUTED.receipt);
+    expect([countIdentities(node), storage]).toEqual([1, {}]);
+    await getOutcome(tab[retry]());
+    expect(countIdentities(node)).toBe(2);
+  },
+);
+
+test.each(["sendAction", "submitTransaction"] as const)(
+  "a retry by %s sends nothing if another copy has run, however late",
+  async (method) => {
+    const { node } = createNode();
+    const tab = await connectTab(node);
+    await getOutcome(tab[method]());
+    Object.assign(node, { result: EXECUTED, height: 10_000 });
+    expect(await getOutcome(tab[method]())).toMatchObject({ code: "transaction_pending" });
+    expect(node.submissions).toHaveLength(1);
+  },
+);
+
+test("a retry takes a new key once the refused transaction has expired", async () => {
+  const { node, acceptSubmissions } = createNode();
+  const { sendAction } = await connectTab(node);
+  await getOutcome(sendAction());
+  acceptSubmissions();
+  node.height += 200;
+  expect(await getOutcome(sendAction())).toEqual(EXECUTED.receipt);
+  expect(countIdentities(node)).toBe(2);
+});
+
+test("of two concurrent calls, only one is the retry", async () => {
+  const { node, acceptSubmissions } = createNode();
+  const { sendAction } = await connectTab(node);
+  await getOutcome(sendAction());
+  acceptSubmissions();
+  await getOutcome(Promise.all([sendAction(), sendAction()]));
+  expect([node.submissions.length, countIdentities(node)]).toEqual([3, 2]);
+});
+
+test("a refusal is not reported after a node has admitted a copy", async () => {
+  const node = new ScriptedNode({ protocolVersion: 5 });
+  const results = [{ status: "pending" }, REFUSED, EXECUTED];
+  node.onSubmission = () => (node.result = results.shift() ?? EXECUTED);
+  expect(await getOutcome((await connectTab(node)).sendAction())).toEqual(EXECUTED.receipt);
+});
+
+test("a refusal that cannot be stored is not reported before the expiry", async () => {
+  const { submitTransaction } = await connectTab(createNode().node, { storage: Object.freeze({}) });
+  expect(await getOutcome(submitTransaction())).toMatchObject({ code: "unknown_outcome" });
+});
+
+test("a refused estimate is replaced at once, with the same id", async () => {
+  const node = new ScriptedNode({ protocolVersion: 5, result: EXECUTED, unreservedUs: 1_000 });
+  const { sendAction } = await connectTab(node);
+  await sendAction();
+  node.submissions.length = 0;
+  expect(await sendAction()).toEqual(EXECUTED.receipt);
+  expect([new Set(node.submissions).size, countIdentities(node)]).toEqual([2, 1]);
+});
+
+test("the retry of a change of keys keeps its observed slot", async () => {
+  const { node, acceptSubmissions } = createNode();
+  const client = createClient([node]);
+  const action = createAddKeyAction({ public_key: SecretKey.generate().publicKey, scope: "full" });
+  expect(await getOutcome(client.sendAction(PLAYER, action))).toMatchObject(REFUSAL);
+  acceptSubmissions();
+  node.height += 10;
+  expect(await getOutcome(client.sendAction(PLAYER, action))).toEqual(EXECUTED.receipt);
+  expect(countIdentities(node)).toBe(1);
+});
+
+test.each([
+  [EXECUTED, [REFUSAL, EXECUTED.receipt]],
+  [{ status: "expired" }, [REFUSAL]],
+])(
+  "watchers do not resend a refused transaction, and report a copy that runs (%#)",
+  async (result, expectedOutcomes) => {
+    const [{ node }, storage] = [createNode(), {}];
+    const { client, sendAction } = await connectTab(node, { storage });
+    const tab = watchTransactions(client);
+    await getOutcome(sendAction());
+    await vi.advanceTimersByTimeAsync(10_000);
+    expect([tab.pending, node.submissions.length]).toEqual([[], 1]);
+    node.result = result;
+    await vi.advanceTimersByTimeAsync(10_000);
+    expect(tab.outcomes).toMatchObject(expectedOutcomes);
+    expect(storage).toEqual({});
+  },
+);
+
+test("a refusal of the expiry is not reported before that, because a retry would repeat it", async () => {
+  const node = new ScriptedNode({
+    protocolVersion: 5,
+    result: { status: "refused", ...createError("expiry_too_far") },
+  });
+  expect(await getOutcome((await connectTab(node)).sendAction())).toMatchObject({ code: "unknown_outcome" });
+});
