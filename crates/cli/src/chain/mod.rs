@@ -1,5 +1,6 @@
 //! `meterchain chain`: the two occasions on which a producer votes on the operator's word alone.
 
+mod lost_transactions;
 mod resume;
 
 use std::path::{Path, PathBuf};

@@ -13,6 +13,7 @@ use meterchain_types::{Incarnation, Name, Recovery, decode};
 use serde_json::json;
 
 use super::StoppedNode;
+use super::lost_transactions::AbandonedSlots;
 use crate::options::KeyOptions;
 use crate::output::Output;
 use crate::replay::create_chain;
@@ -33,6 +34,11 @@ pub struct ResumeOptions {
     /// more than this node, its seeds and its archive know]
     #[arg(long, value_name = "NUMBER")]
     incarnation: Option<u32>,
+    /// The highest `final_slot` that the chain has reached. Before protocol version 5, the first run
+    /// waits until 5 minutes after it, so that no transaction of a lost block runs again. Give it
+    /// whenever the clocks were ahead. 0 skips the wait [default: now]
+    #[arg(long, value_name = "SLOT")]
+    last_slot: Option<u64>,
     #[command(flatten)]
     keys: KeyOptions,
 }
@@ -157,7 +163,7 @@ impl ResumeOptions {
         }
         let mut signed = match reusable {
             Some(signed) => signed,
-            None => self.create_statement(node, &known)?,
+            None => self.create_statement(node, &known, archived.last())?,
         };
         if signed.verify(&node.anchor).is_err() {
             add_signatures(&mut signed, &self.keys)?;
@@ -218,6 +224,7 @@ impl ResumeOptions {
         &self,
         node: &StoppedNode,
         known: &[Incarnation],
+        archived: Option<&SignedLineage>,
     ) -> anyhow::Result<SignedLineage> {
         let (history, chain_id) = (&node.history, node.anchor.chain_id);
         let highest_number = known.iter().map(|other| other.number).max().unwrap_or(0);
@@ -232,6 +239,15 @@ impl ResumeOptions {
         let lineage = (history.get_lineage())
             .append_recovery(Recovery::new(incarnation, &head.header))
             .context("--incarnation is 0, expected at least 1")?;
+        // No producer can resume without the statement, so it exists only after the wait.
+        if !head.epoch.get_rules()?.has_incarnations {
+            AbandonedSlots {
+                kept_slot: head.header.slot,
+                stated_slot: self.last_slot,
+                archived_slot: history.find_last_archived_slot(archived)?,
+            }
+            .wait_for_expiry()?;
+        }
         let boundaries = history.read_epoch_boundaries()?;
         Ok(SignedLineage::new(
             chain_id,

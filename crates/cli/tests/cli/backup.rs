@@ -166,7 +166,9 @@ fn check_resumed_seeds(protocol_version: u32) {
     for node_name in ["p0", "p1"] {
         let config = format!("--config net/nodes/{node_name}/config.toml");
         devnet.run_json(&format!("blocks import {config} backup.blocks"));
-        devnet.run_json(&format!("chain resume {config} --height {last_height}"));
+        devnet.run_json(&format!(
+            "chain resume {config} --height {last_height} --last-slot 0"
+        ));
     }
     devnet.run_verb("up --detach");
     for seed in list_seeds() {

@@ -1,8 +1,14 @@
 //! `chain resume` states an incarnation, which no node or backup of an abandoned branch replaces.
 
+use std::io::{BufRead, BufReader, Write};
+use std::process::Stdio;
+
+use meterchain_client::Client;
+use serde_json::{Value, json};
+
 use crate::archive_restore::start_node;
 use crate::lost_disks::{get_block_id, wait_for_log, wait_until_blocks_are_withheld};
-use crate::support::{TestDevnet, wait_until};
+use crate::support::{TestDevnet, create_request, wait_until};
 
 const PRODUCER: &str = "--config net/nodes/p0/config.toml";
 
@@ -52,7 +58,9 @@ fn resume_twice_after_a_clock_step(protocol_version: u32) {
     for (number, follower_name) in [(1, "f0"), (2, "f1")] {
         assert_eq!(restore_producer(&devnet, "backup.blocks"), height);
         devnet.run_verb("skew --offset-ms=0 p0 f0");
-        let result = devnet.run_json(&format!("chain resume {PRODUCER} --height {height}"));
+        let result = devnet.run_json(&format!(
+            "chain resume {PRODUCER} --height {height} --last-slot 0"
+        ));
         assert_eq!(result["incarnation"], number);
         devnet.run_verb("start p0");
         devnet.wait_for_height("p0", height + 1);
@@ -129,4 +137,88 @@ fn a_recovery_needs_the_operator_keys_of_its_block_and_runs_once() {
     (devnet.run_command(&format!("{resume} --incarnation 1")))
         .expect_failure("expected more than 1");
     assert_eq!(devnet.run_json(&resume)["incarnation"], 2);
+}
+
+/// Steps the clocks an hour ahead, and returns the chain's slot.
+fn step_clocks(devnet: &TestDevnet) -> u64 {
+    let read_slot = || {
+        devnet.get_json("p0", "/v1/status")["final_slot"]
+            .as_u64()
+            .unwrap()
+    };
+    let skewed_slot = read_slot() + 7_000;
+    devnet.run_verb("skew --offset-ms=3600000 p0");
+    wait_until("block time is ahead", || read_slot() >= skewed_slot);
+    read_slot()
+}
+
+#[test]
+fn lost_transaction_is_refused_and_open_clients_continue_after_a_clock_step() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 10");
+    let height = export_blocks(&devnet, "backup.blocks", 2);
+    let request = create_request(
+        "player0",
+        "transfer",
+        json!({ "to": "player1", "amount": 1 }),
+    );
+    let mut signer = (devnet
+        .create_command("tx sign --devnet net")
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped()))
+    .spawn()
+    .unwrap();
+    let mut input = signer.stdin.take().unwrap();
+    let mut lines = BufReader::new(signer.stdout.take().unwrap()).lines();
+    let mut sign_transfer = || {
+        writeln!(input, "{request}").unwrap();
+        [serde_json::from_str::<Value>(&lines.next().unwrap().unwrap()).unwrap()]
+    };
+    let submit = |signed: &[Value]| devnet.submit_signed("p0", signed, "?wait=final").remove(0);
+    let mut lost = vec![sign_transfer()];
+    assert_eq!(submit(&lost[0])["status"], "final");
+    let abandoned_slot = step_clocks(&devnet);
+    lost.push([devnet
+        .sign_requests(std::slice::from_ref(&request))
+        .remove(0)]);
+    assert_eq!(submit(&lost[1])["status"], "final");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = Client::new([devnet.get_url("p0")]).unwrap();
+    let read_account = || {
+        runtime
+            .block_on(client.get_json::<Value>("/v1/accounts/player0"))
+            .unwrap()
+    };
+    read_account();
+    assert!(client.get_current_slot() >= abandoned_slot);
+
+    restore_producer(&devnet, "backup.blocks");
+    devnet.run_verb("skew --offset-ms=0 p0");
+    devnet.run_json(&format!("chain resume {PRODUCER} --height {height}"));
+    devnet.run_verb("up --detach");
+    for signed in &lost {
+        assert_eq!(submit(signed)["error"]["code"], "wrong_incarnation");
+    }
+    read_account();
+    assert!(client.get_current_slot() < abandoned_slot - 3_600);
+    // The signer keeps its view of the chain for 2 s, and these blocks take longer.
+    devnet.wait_for_height("p0", devnet.get_height("p0") + 6);
+    assert_eq!(submit(&sign_transfer())["receipt"]["incarnation"], 1);
+    drop(input);
+    assert!(signer.wait().unwrap().success());
+}
+
+#[test]
+fn recovery_under_version_4_waits_until_the_lost_transactions_have_expired() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1 --protocol-version 4");
+    let height = export_blocks(&devnet, "backup.blocks", 2);
+    let last_slot = step_clocks(&devnet);
+    restore_producer(&devnet, "backup.blocks");
+    let resume = format!("chain resume {PRODUCER} --height {height} --recovery first.recovery");
+    for option in [String::new(), format!("--last-slot {last_slot}")] {
+        let process = devnet.spawn_command(&format!("{resume} {option}"));
+        wait_until("the command waits", || {
+            process.read_stderr().contains("waiting until")
+        });
+        assert!(!process.has_exited() && !devnet.get_path("first.recovery").exists());
+    }
 }

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use meterchain_archive::ReadPattern;
 use meterchain_types::{Hash, LocalFault, encode};
 
 use super::HistoryStore;
@@ -81,6 +82,36 @@ impl HistoryStore {
         };
         let key = format!("{LINEAGE_PREFIX}{}", signed.lineage().get_current());
         link.archive.write_object(&key, encode(signed).into())
+    }
+
+    /// Returns the slot of the archive's last block on the branch of `signed`, or of the first
+    /// incarnation if that is `None`. A damaged pack gives `None`.
+    pub fn find_last_archived_slot(
+        &self,
+        signed: Option<&SignedLineage>,
+    ) -> std::result::Result<Option<u64>, LocalFault> {
+        let Some(link) = &self.0.archive else {
+            return Ok(None);
+        };
+        let lineage = signed.map_or_else(Default::default, |signed| signed.lineage().clone());
+        let link = ArchiveLink::new(link.archive.with_lineage(lineage));
+        let Some(height) = self.find_last_height(&link)? else {
+            return Ok(None);
+        };
+        let read_slot = || {
+            let pack = self.open_live_pack(
+                &link,
+                &link.list_marked_packs()?,
+                height,
+                ReadPattern::Sparse,
+            )?;
+            pack.map(|(pack, _)| Ok(pack.read_header(height)?.0.slot))
+                .transpose()
+        };
+        match read_slot() {
+            Err::<_, HistoryError>(error) if error.is_corruption() => Ok(None),
+            slot => Ok(slot.map_err(|error| link.report_error(error))?),
+        }
     }
 
     /// Returns how many of the archive's blocks on the branch of `signed`, or of the first incarnation

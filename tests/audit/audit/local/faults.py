@@ -264,7 +264,7 @@ def wipe_all_producers(devnet: Devnet, random: Random) -> None:
         raise AuditError(f"expected a halt at height {height}, but the nodes are at {heights}")
     devnet.run_verb("kill", producers)
     for node in producers:
-        devnet.run_offline_command(node, "chain", "resume", "--height", height)
+        devnet.run_offline_command(node, "chain", "resume", "--height", height, "--last-slot", 0)
     devnet.run_verb("start", producers)
 
 

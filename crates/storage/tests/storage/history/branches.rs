@@ -375,6 +375,11 @@ fn two_recoveries_within_one_pack_leave_one_history() {
     install_snapshot(&writer, &chain[..=10]).unwrap();
     assert_eq!(follow_from_genesis(&writer, &chain), 10);
     assert_eq!(writer.count_later_archived_blocks(Some(&resumed)), Ok(17));
+    let last_slot = second[27].block.header.slot;
+    assert_eq!(
+        writer.find_last_archived_slot(Some(&resumed)),
+        Ok(Some(last_slot))
+    );
     extend_history(&writer, &chain).unwrap();
     archive_history(&writer).unwrap();
     expect_whole_chain(
