@@ -8,7 +8,8 @@ use meterchain_types::state_key::{
 };
 use meterchain_types::{
     Account, AccountRevision, CallId, ChangeSlots, ContractRecord, ContractVersion, EpochConfig,
-    Hash, LocalFault, Name, OwedCall, UsageWindow, decode, encode, state_key,
+    Hash, LocalFault, Name, OwedCall, OwedCallDigest, TransactionId, UsageWindow, decode, encode,
+    state_key,
 };
 
 /// What a row counts against the storage quota in addition to its key and value.
@@ -73,6 +74,15 @@ pub fn read_owed_call(
     read_record(state, &state_key::owed_call(id))
 }
 
+/// Returns the digest that stands for the call `id`, if there is one and the call is owed.
+pub fn read_owed_call_digest(
+    state: &impl StateReader,
+    id: &CallId,
+) -> Result<Option<OwedCallDigest>, LocalFault> {
+    let digest = read_record(state, &state_key::owed_call_digest(&id.transaction_id()))?;
+    Ok(digest.filter(|digest: &OwedCallDigest| digest.is_owed(id.index())))
+}
+
 /// Returns the size of the calls that `debtor` owes for draws of `sender`, and that no quota counts.
 pub fn read_owed_bytes(
     state: &impl StateReader,
@@ -107,18 +117,76 @@ pub fn read_cancellation_height(
     read_record(state, &state_key::cancelled_call(id))
 }
 
+/// What the state holds about an owed call.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum OwedRecord {
+    /// The call itself.
+    Call(OwedCall),
+    /// The digest of its transaction's calls.
+    Digest(OwedCallDigest),
+}
+
+impl OwedRecord {
+    /// Returns the contract that drew.
+    pub fn get_debtor(&self) -> Name {
+        let (Self::Call(OwedCall { debtor, .. }) | Self::Digest(OwedCallDigest { debtor, .. })) =
+            self;
+        *debtor
+    }
+
+    /// Returns the sender of the transaction that drew.
+    pub fn get_sender(&self) -> Name {
+        let (Self::Call(OwedCall { sender, .. }) | Self::Digest(OwedCallDigest { sender, .. })) =
+            self;
+        *sender
+    }
+
+    /// Returns the height of that transaction's block.
+    pub fn get_height(&self) -> u64 {
+        let (Self::Call(OwedCall { height, .. }) | Self::Digest(OwedCallDigest { height, .. })) =
+            self;
+        *height
+    }
+}
+
 /// Returns the first `limit` owed calls whose ids are greater than `cursor`, in order of id.
 pub fn list_owed_calls(
     state: &impl StateReader,
     cursor: Option<&CallId>,
     limit: usize,
-) -> Result<Vec<(CallId, OwedCall)>, LocalFault> {
+) -> Result<Vec<(CallId, OwedRecord)>, LocalFault> {
+    let list_calls = |transaction_id, digest: OwedCallDigest| {
+        (0..=u8::MAX)
+            .filter(move |index| digest.is_owed(*index))
+            .map(move |index| {
+                (
+                    CallId::new(transaction_id, index),
+                    OwedRecord::Digest(digest),
+                )
+            })
+    };
+    let mut calls = Vec::new();
+    // The key of a digest precedes the cursor of any of its calls.
+    if let Some(cursor) = cursor
+        && let Some(digest) = read_record(
+            state,
+            &state_key::owed_call_digest(&cursor.transaction_id()),
+        )?
+    {
+        calls.extend(list_calls(cursor.transaction_id(), digest).filter(|(id, _)| id > cursor));
+    }
     let cursor = cursor.map(state_key::owed_call);
-    (state
-        .scan(&[OWED_CALL_PREFIX], cursor.as_deref(), limit)?
-        .iter())
-    .map(|(key, value)| Ok((decode_record(key, &key[1..])?, decode_record(key, value)?)))
-    .collect()
+    for (key, value) in state.scan(&[OWED_CALL_PREFIX], cursor.as_deref(), limit)? {
+        match decode::<TransactionId>(&key[1..]) {
+            Ok(id) => calls.extend(list_calls(id, decode_record(&key, &value)?)),
+            Err(_) => calls.push((
+                decode_record(&key, &key[1..])?,
+                OwedRecord::Call(decode_record(&key, &value)?),
+            )),
+        }
+    }
+    calls.truncate(limit);
+    Ok(calls)
 }
 
 /// The code that a contract runs in one slot.

@@ -24,6 +24,22 @@ impl Client {
         loop {
             let page: OwedCallPage = self.get_json(&path).await?;
             calls.extend(page.calls);
+            for id in page.undescribed_ids {
+                // This lookup also searches the archive.
+                let info = self.get_call(id).await?;
+                if info.receipt.is_none() {
+                    tracing::warn!(
+                        "omitting the owed call {id}, because this node lacks block {}",
+                        info.height
+                    );
+                }
+                calls.extend(info.receipt.map(|receipt| OwedCall {
+                    call: receipt.call,
+                    height: info.height,
+                    sender: info.sender,
+                    debtor: info.debtor,
+                }));
+            }
             match page.next_cursor {
                 Some(cursor) => path = format!("{first_path}&cursor={cursor}"),
                 None => return Ok(calls),

@@ -73,6 +73,11 @@ pub struct CallInfo {
     /// The first attempt. Null if the call is owed and this node does not have its block.
     #[schema(required)]
     pub receipt: Option<CallReceipt>,
+    /// What `retry_call` needs after the id. Present if the state holds only a digest of the owed
+    /// call, and this node has its block.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = schema::Hex, required = false)]
+    pub proof: Option<String>,
 }
 
 /// A call after a draw that has not succeeded yet. Anyone can send `system.retry_call` for it.
@@ -98,6 +103,11 @@ pub struct OwedCallPage {
     pub height: u64,
     /// The calls.
     pub calls: Vec<OwedCall>,
+    /// Further owed calls, of which the state holds only a digest, and whose blocks this node has
+    /// archived or pruned.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<schema::CallId>, required = false)]
+    pub undescribed_ids: Vec<CallId>,
     /// Null after the last page.
     #[schema(value_type = Option<schema::CallId>, required)]
     pub next_cursor: Option<CallId>,

@@ -43,7 +43,7 @@ pub use account::{
 };
 pub use account_revision::AccountRevision;
 pub use block::{Block, BlockContext, BlockEntry, BlockHeader, SignedHeader};
-pub use call::{CallId, CallReceipt, DeferredCall, OwedCall};
+pub use call::{CallId, CallProof, CallReceipt, DeferredCall, OwedCall, OwedCallDigest};
 pub use certificate::{Certificate, FinalBlock};
 pub use change_slots::ChangeSlots;
 pub use commitment::{BodyCommitments, BodyHasher};

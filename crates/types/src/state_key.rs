@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use crate::{CallId, Hash, Name, encode};
+use crate::{CallId, Hash, Name, TransactionId, encode};
 
 /// The first byte of [`account`] keys.
 pub const ACCOUNT_PREFIX: u8 = 1;
@@ -88,6 +88,11 @@ pub fn sponsored_usage(sponsor: &Name, player: &Name) -> Bytes {
 
 /// The key of an [`OwedCall`](crate::OwedCall).
 pub fn owed_call(id: &CallId) -> Bytes {
+    encode(&(OWED_CALL_PREFIX, id)).into()
+}
+
+/// The key of an [`OwedCallDigest`](crate::OwedCallDigest), which sorts among those of [`owed_call`].
+pub fn owed_call_digest(id: &TransactionId) -> Bytes {
     encode(&(OWED_CALL_PREFIX, id)).into()
 }
 

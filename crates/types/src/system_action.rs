@@ -144,6 +144,11 @@ pub enum SystemAction {
     RetryCall {
         /// The call.
         id: CallId,
+        /// An encoded [`CallProof`](crate::CallProof), if the state holds only a digest of the call.
+        /// It is the rest of the arguments, and needs protocol version 5.
+        #[borsh(skip)]
+        #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
+        proof: Vec<u8>,
     },
     /// The operator removes an owed call without running it. It needs protocol version 3.
     CancelCall {
@@ -182,7 +187,11 @@ impl SystemAction {
 
     /// Returns the transaction's `args` field.
     pub fn encode_args(&self) -> Vec<u8> {
-        encode(self).split_off(1)
+        let mut args = encode(self).split_off(1);
+        if let Self::RetryCall { proof, .. } = self {
+            args.extend(proof);
+        }
+        args
     }
 
     /// Decodes a transaction's `action` and `args` fields as an action of any protocol version. It

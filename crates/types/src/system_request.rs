@@ -48,7 +48,13 @@ impl SystemRequest {
 
     /// Like [`Self::decode`], but fails for what `rules` lack.
     pub fn decode_under(rules: &Rules, action: &Name, args: &[u8]) -> Result<Self, ErrorCode> {
-        let (action, remaining) = SystemAction::decode_prefix(rules, action, args)?;
+        let (mut action, mut remaining) = SystemAction::decode_prefix(rules, action, args)?;
+        if let SystemAction::RetryCall { proof, .. } = &mut action
+            && (rules.owed_call_limits)
+                .is_some_and(|limits| limits.guaranteed_sender_bytes.is_some())
+        {
+            *proof = std::mem::take(&mut remaining);
+        }
         let digest = decode(&remaining).ok().filter(|_| rules.has_account_bases);
         let slot = decode(&remaining).ok().filter(|_| rules.has_change_slots);
         let base = (digest.map(AccountBase::Digest))

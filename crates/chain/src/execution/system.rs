@@ -338,8 +338,8 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
             SystemAction::SetSponsorship { sponsorship } => {
                 self.update_account(self.sender, |account| account.sponsorship = sponsorship)
             }
-            SystemAction::RetryCall { id } => {
-                let execution = self.host.retry_call(&id, self.fuel)?;
+            SystemAction::RetryCall { id, proof } => {
+                let execution = self.host.retry_call(&id, &proof, self.fuel)?;
                 (self.fuel, self.events) = (execution.fuel, execution.events);
                 Ok(execution.result.map(drop)?)
             }

@@ -246,7 +246,13 @@ fn calls_after_a_draw_enter_a_limited_size_of_modules_and_the_rest_stays_owed() 
     cold_validator.chain = cold_validator.chain.with_engine(empty_engine);
     assert_eq!(get_verdict(&cold_validator, &block), Ok(()));
     let id = CallId::new(transaction.id(), 2);
-    let retry = chain.run_system_action("player0", &SystemAction::RetryCall { id });
+    let retry = chain.run_system_action(
+        "player0",
+        &SystemAction::RetryCall {
+            id,
+            proof: Vec::new(),
+        },
+    );
     assert_eq!(retry.error_code, None);
 }
 

@@ -351,6 +351,40 @@ fn changes_of_version_5_are_stable() {
 }
 
 #[test]
+fn digests_of_owed_calls_are_stable() {
+    let name = parse_name("alice");
+    let receipts = [1, 2].map(|argument| CallReceipt {
+        call: DeferredCall {
+            contract: name,
+            action: parse_name("pay"),
+            args: vec![argument],
+        },
+        error_code: None,
+        fuel: 0,
+        event_count: 0,
+    });
+    let digest = OwedCallDigest {
+        version: Version,
+        debtor: parse_name("arcade"),
+        sender: name,
+        height: 3,
+        calls_hash: CallProof::hash_calls(&receipts),
+        owed_mask: 2,
+    };
+    let id = CallId::new(TransactionId([4; 32]), 1);
+    let entry = [
+        &state_key::owed_call_digest(&id.transaction_id())[..],
+        &encode(&digest),
+    ];
+    assert_golden("v5_owed_call_digest", entry.concat());
+    let proof = encode(&CallProof::new(&receipts, 1).unwrap());
+    assert_golden(
+        "v5_retry_call",
+        SystemAction::RetryCall { id, proof }.encode_args(),
+    );
+}
+
+#[test]
 fn formats_of_version_2_are_stable() {
     let chain = TestChain::new(&create_fixed_genesis());
     let (account, contract) = (parse_name("alice"), parse_name("arcade"));
@@ -571,7 +605,10 @@ fn formats_of_version_3_are_stable() {
         ..Role::default()
     });
     let actions = [
-        SystemAction::RetryCall { id },
+        SystemAction::RetryCall {
+            id,
+            proof: Vec::new(),
+        },
         SystemAction::SetRole {
             account: sender,
             role,

@@ -1,8 +1,8 @@
 //! A call after a draw is a transaction of its own, which stays owed until it succeeds.
 
 use meterchain_chain::records::{
-    compute_code_bytes, list_owed_calls, read_cancellation_height, read_owed_bytes, read_owed_call,
-    read_storage_usage,
+    OwedRecord, compute_code_bytes, list_owed_calls, read_cancellation_height, read_owed_bytes,
+    read_owed_call, read_storage_usage, read_total_owed_bytes,
 };
 use meterchain_testkit::Step::{self, *};
 use meterchain_testkit::{TestChain, compile_probe, derive_full_key, parse_name};
@@ -47,7 +47,13 @@ fn play_with_call(chain: &mut TestChain, steps: &[Step]) -> (CallId, Receipt) {
 fn sign_retry(chain: &TestChain, sender: &str, id: CallId) -> SignedTransaction {
     chain.sign_transaction(Transaction {
         max_cpu_us: 5_000,
-        ..chain.create_system_transaction(sender, &SystemAction::RetryCall { id })
+        ..chain.create_system_transaction(
+            sender,
+            &SystemAction::RetryCall {
+                id,
+                proof: Vec::new(),
+            },
+        )
     })
 }
 
@@ -236,7 +242,10 @@ fn retry_has_the_sender_and_the_caller_of_the_first_attempt() {
 #[test]
 fn retry_has_the_limit_of_a_contract_call_and_needs_version_3() {
     let mut chain = TestChain::default();
-    let retry = SystemAction::RetryCall { id: CallId::ZERO };
+    let retry = SystemAction::RetryCall {
+        id: CallId::ZERO,
+        proof: Vec::new(),
+    };
     let transaction = chain.sign_transaction(Transaction {
         max_cpu_us: chain.head.epoch.parameters.max_transaction_cpu_us + 1,
         ..chain.create_system_transaction("player0", &retry)
@@ -386,8 +395,9 @@ fn calls_from_before_and_after_version_4_free_what_they_counted() {
 }
 
 /// Returns a chain with 20 guests, and a game whose calls after a draw all fail.
-fn create_queueing_game(storage_quota_bytes: u64) -> TestChain {
+fn create_queueing_game(rules: &Rules, storage_quota_bytes: u64) -> TestChain {
     let mut chain = TestChain::with_genesis(|genesis| {
+        genesis.protocol_version = rules.version;
         let template = genesis.accounts[0].clone();
         genesis.accounts.extend((0..20).map(|index| GenesisAccount {
             name: parse_name(&format!("guest{index}")),
@@ -412,31 +422,176 @@ fn play_game(chain: &mut TestChain, sender: &str, args: &[u8]) -> Option<ErrorCo
     chain.run_transaction(transaction).error_code
 }
 
-#[test]
-#[should_panic(expected = "known issue: a group's owed calls stop all draws")]
-fn known_issue_owed_calls_of_a_group_stop_the_draws_of_other_players() {
-    let mut chain = create_queueing_game(100_000);
+fn get_total_owed_bytes(chain: &TestChain) -> u64 {
+    read_total_owed_bytes(&chain.head.state, &parse_name("probe")).unwrap()
+}
+
+/// Returns a chain on which the guests have queued more than the game's limit.
+fn create_full_game() -> TestChain {
+    let mut chain = create_queueing_game(Rules::LATEST, 100_000);
     for index in 0..20 {
-        play_game(
-            &mut chain,
-            &format!("guest{index}"),
-            &encode(&(128_u32, 512_u32)),
+        let args = encode(&(128_u32, 512_u32));
+        assert_eq!(play_game(&mut chain, &format!("guest{index}"), &args), None);
+    }
+    chain
+}
+
+#[test]
+fn owed_calls_of_a_group_stop_no_other_player_and_stay_bounded() {
+    let mut chain = create_full_game();
+    assert!(get_total_owed_bytes(&chain) <= 1 << 20);
+    let (small_args, large_args) = (encode(&(1_u32, 0_u32)), encode(&(1_u32, 2_000_u32)));
+    // These fill the rest of the limit.
+    for (sender, call_count) in [("player4", 64_u32), ("player5", 32), ("player6", 16)] {
+        assert_eq!(
+            play_game(&mut chain, sender, &encode(&(call_count, 512_u32))),
+            None
         );
     }
-    let code = play_game(&mut chain, "player2", &encode(&(1_u32, 0_u32)));
-    assert_ne!(
-        code,
-        Some(ErrorCode::QuotaExceeded),
-        "known issue: a group's owed calls stop all draws"
+    let free_bytes = (1 << 20) - get_total_owed_bytes(&chain);
+    let args = encode(&(1_u32, u32::try_from(free_bytes).unwrap() - 200));
+    assert_eq!(play_game(&mut chain, "player7", &args), None);
+    for (sender, args, is_digest) in [
+        ("player0", &small_args, false),
+        ("player1", &small_args, false),
+        ("player2", &large_args, true),
+        ("player3", &small_args, false),
+    ] {
+        let total_bytes = get_total_owed_bytes(&chain);
+        assert_eq!(play_game(&mut chain, sender, args), None);
+        assert!((1..200).contains(&(get_total_owed_bytes(&chain) - total_bytes)));
+        let (_, record) = (list_owed_calls(&chain.head.state, None, usize::MAX)
+            .unwrap()
+            .pop())
+        .unwrap();
+        assert_eq!(record.get_sender().as_str(), sender);
+        assert_eq!(matches!(record, OwedRecord::Digest(_)), is_digest);
+        // Each account adds to the full limit once.
+        assert_eq!(
+            play_game(&mut chain, sender, args),
+            Some(ErrorCode::QuotaExceeded)
+        );
+    }
+    assert!(get_total_owed_bytes(&chain) > 1 << 20);
+}
+
+#[test]
+fn call_of_a_digest_runs_once_and_only_with_its_own_proof() {
+    let mut chain = create_full_game();
+    let total_bytes = get_total_owed_bytes(&chain);
+    let play = chain.sign_transaction(Transaction {
+        max_cpu_us: 100_000,
+        ..chain.create_transaction("player0", "probe", "play", encode(&(128_u32, 512_u32)))
+    });
+    let calls = chain.append_block(std::slice::from_ref(&play)).entries[0]
+        .receipt
+        .calls
+        .clone();
+    let get_id = |index| CallId::new(play.id(), index);
+    let create_retry = |index, calls: &[CallReceipt]| SystemAction::RetryCall {
+        id: get_id(index),
+        proof: CallProof::new(calls, index).map_or(Vec::new(), |proof| encode(&proof)),
+    };
+    let run_retry =
+        |chain: &mut TestChain, retry| chain.run_system_action("player1", &retry).error_code;
+    assert_eq!(
+        run_retry(&mut chain, create_retry(5, &calls)),
+        Some(ErrorCode::UnknownContract)
+    );
+
+    let missing = SystemAction::CreateAccount {
+        name: parse_name("missing"),
+        keys: vec![derive_full_key("missing")],
+        threshold: 1,
+        allowance_us: u64::MAX,
+        used_us: 0,
+    };
+    let account = parse_name("missing");
+    for action in [
+        missing,
+        SystemAction::SetQuota {
+            account,
+            storage_quota_bytes: 1 << 20,
+        },
+        SystemAction::SetDeployPermission {
+            account,
+            can_deploy: true,
+        },
+    ] {
+        assert_eq!(
+            chain.run_system_action("operator", &action).error_code,
+            None
+        );
+    }
+    deploy_module(
+        &mut chain,
+        "missing",
+        r#"(module (memory 1) (func (export "missing")))"#,
+    );
+
+    let mut forged_calls = calls.clone();
+    forged_calls[5].call.args[0] ^= 1;
+    // This proof has the forged call and the true hashes.
+    let mut spliced = create_retry(5, &calls);
+    if let SystemAction::RetryCall { proof, .. } = &mut spliced {
+        let call = encode(&forged_calls[5].call);
+        proof[..call.len()].copy_from_slice(&call);
+    }
+    for retry in [
+        create_retry(5, &[]),
+        create_retry(5, &forged_calls),
+        spliced,
+    ] {
+        assert_eq!(
+            run_retry(&mut chain, retry),
+            Some(ErrorCode::InvalidArguments)
+        );
+    }
+    assert_eq!(run_retry(&mut chain, create_retry(5, &calls)), None);
+    for index in [5, 128, 255] {
+        assert_eq!(
+            run_retry(&mut chain, create_retry(index, &calls)),
+            Some(ErrorCode::CallNotOwed)
+        );
+    }
+    let page = list_owed_calls(&chain.head.state, Some(&get_id(3)), 2).unwrap();
+    assert_eq!(
+        Vec::from_iter(page.iter().map(|(id, _)| *id)),
+        [4, 6].map(get_id)
+    );
+
+    let cancellations = (0..128).map(|index| {
+        let action = SystemAction::CancelCall { id: get_id(index) };
+        chain.sign_transaction(chain.create_system_transaction("operator", &action))
+    });
+    let block = chain.append_block(&Vec::from_iter(cancellations));
+    let failures = block
+        .entries
+        .iter()
+        .filter_map(|entry| entry.receipt.error_code);
+    assert_eq!(Vec::from_iter(failures), [ErrorCode::CallNotOwed]);
+    assert_eq!(
+        (get_counted_bytes(&chain)[1], get_total_owed_bytes(&chain)),
+        (0, total_bytes)
     );
 }
 
 #[test]
-fn owed_calls_of_all_senders_stay_within_the_debtors_limit() {
+fn version_4_accepts_no_proof() {
+    let retry = SystemAction::RetryCall {
+        id: CallId::ZERO,
+        proof: vec![0],
+    };
+    let receipt = TestChain::with_rules(Rules::V4).run_system_action("player0", &retry);
+    assert_eq!(receipt.error_code, Some(ErrorCode::InvalidArguments));
+}
+
+#[test]
+fn owed_calls_of_all_senders_stay_within_the_debtors_limit_under_version_4() {
     // One action with `large_args` takes its sender above 32 KiB.
     let (small_args, large_args) = (encode(&(1_u32, 0_u32)), encode(&(128_u32, 512_u32)));
     for (quota_bytes, limit_bytes) in [(100_000, 1 << 20), (3 << 19, 3 << 19)] {
-        let mut chain = create_queueing_game(quota_bytes);
+        let mut chain = create_queueing_game(Rules::V4, quota_bytes);
         assert_eq!(play_game(&mut chain, "player1", &small_args), None);
         assert_eq!(play_game(&mut chain, "player0", &large_args), None);
         let sender_bytes = get_counted_bytes(&chain)[1];

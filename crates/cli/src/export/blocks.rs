@@ -39,6 +39,7 @@ const RECEIPT_COLUMNS: &[(&str, ColumnType)] = &[
     ("return_value", Text),
     ("sponsor", Text),
     ("failed_call_count", Unsigned),
+    ("incarnation", Unsigned),
 ];
 
 const EVENT_COLUMNS: &[(&str, ColumnType)] = &[
@@ -357,7 +358,7 @@ impl BlockSelection {
 fn create_row(columns: &[(&str, ColumnType)], receipt: &Value, item: &Value) -> Vec<Value> {
     let get_cell = |name: &str| match name {
         "time" => receipt["slot"].as_u64().and_then(get_block_time_us).into(),
-        "height" | "sender" | "sponsor" => receipt[name].clone(),
+        "height" | "sender" | "sponsor" | "incarnation" => receipt[name].clone(),
         "id" => item.get(name).unwrap_or(&receipt[name]).clone(),
         "failed_call_count" => item["failed_calls"].as_array().map_or(0, Vec::len).into(),
         "event_index" => (receipt["events"].as_array())

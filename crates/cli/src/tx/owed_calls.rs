@@ -83,7 +83,10 @@ impl ListOptions {
 impl RetryOptions {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let network = self.submit.network.connect().await?;
-        let call = Call::system(self.sender, &SystemAction::RetryCall { id: self.id });
+        // The simulation reports a call that is not owed.
+        let info = network.client.get_call(self.id).await.ok();
+        let proof = hex::decode(info.and_then(|info| info.proof).unwrap_or_default())?;
+        let call = Call::system(self.sender, &SystemAction::RetryCall { id: self.id, proof });
         (self.submit)
             .execute_call(&network, call, Checks::default(), output)
             .await

@@ -123,3 +123,52 @@ fn prizes_stay_owed_once_a_live_chain_has_moved_to_version_3() {
     run_json("contract call arcade roll --sender guest --key-file guest.key");
     run_json("verify --timeout 180");
 }
+
+#[test]
+fn calls_beyond_the_debtors_limit_are_listed_and_retried_from_their_block() {
+    const SOURCE: &str = r#"
+        #[action] pub fn play() {
+            reserve_fuel(4_000_000).next_u64();
+            for index in 0..16 { store::call(index, "x".repeat(4_000)).send_to(&Name::new("vault")); }
+        }
+        #[action] pub fn store(index: u8, text: String) { let _ = (index, text); }"#;
+    const PLAYER_COUNT: usize = 20;
+    let devnet = TestDevnet::start(&format!("--producers 1 --accounts {PLAYER_COUNT}"));
+    devnet.run_json("contract new game");
+    write_source(&devnet, "game", SOURCE);
+    for account in ["game", "vault"] {
+        let command = format!("contract deploy --devnet ../net --account {account}");
+        run_offline(&devnet, "game", &command).expect_success();
+    }
+    let run_json = |command: &str| devnet.run_json(&format!("{command} --devnet net"));
+    let usage = devnet.get_json("p0", "/v1/contracts/game")["storage_used_bytes"].take();
+    run_json(&format!(
+        "account set-quota game {}",
+        usage.as_str().unwrap()
+    ));
+    run_json("contract pause vault");
+    let requests = Vec::from_iter((0..PLAYER_COUNT).map(|index| {
+        json!({ "sender": format!("player{index}"), "contract": "game", "action": "play", "max_cpu_us": 50_000 })
+    }));
+    for result in devnet.submit_signed("p0", &devnet.sign_requests(&requests), "?wait=final") {
+        assert_eq!(
+            result["receipt"]["outcome"], "executed",
+            "{}",
+            result["receipt"]["error_code"]
+        );
+    }
+    let list_ids = || {
+        let calls = run_json("tx list-owed");
+        let calls = calls.as_array().unwrap().iter();
+        Vec::from_iter(calls.map(|call| call["id"].as_str().unwrap().to_owned()))
+    };
+    let mut ids = list_ids();
+    assert_eq!(ids.len(), 16 * PLAYER_COUNT);
+    let has_proof =
+        |id: &String| devnet.get_json("p0", &format!("/v1/calls/{id}"))["proof"].is_string();
+    let id = ids.remove(ids.iter().position(has_proof).unwrap());
+    run_json("contract resume vault");
+    run_json(&format!("tx retry {id} --sender player0"));
+    assert_eq!(run_json(&format!("tx get {id}"))["is_owed"], false);
+    assert_eq!(list_ids(), ids);
+}

@@ -45,6 +45,9 @@ pub struct OwedCallLimits {
     pub sender_bytes: u64,
     /// The limit for all senders is the debtor's storage quota, but at least this.
     pub min_debtor_bytes: u64,
+    /// If present, the debtor's limit stops no draw. Calls that pass it are stored as one digest,
+    /// unless their sender's stay within this size.
+    pub guaranteed_sender_bytes: Option<u64>,
 }
 
 /// The prices and limits of the resources that the CPU meter does not see.

@@ -154,6 +154,7 @@ impl Rules {
         owed_call_limits: Some(OwedCallLimits {
             sender_bytes: 32 << 10,
             min_debtor_bytes: 1 << 20,
+            guaranteed_sender_bytes: None,
         }),
         charges_uncovered_compilation: false,
         defers_module_charges: true,
@@ -170,6 +171,11 @@ impl Rules {
         has_ordered_times: true,
         has_idempotency_keys: true,
         has_change_slots: true,
+        owed_call_limits: Some(OwedCallLimits {
+            sender_bytes: 32 << 10,
+            min_debtor_bytes: 1 << 20,
+            guaranteed_sender_bytes: Some(1 << 10),
+        }),
         has_key_limit_error: true,
         has_sponsored_sessions: true,
         has_sponsor_overdrafts: true,

@@ -2,9 +2,11 @@
 
 use axum::http::StatusCode;
 use axum::response::Response;
-use meterchain_chain::records::{list_owed_calls, read_cancellation_height, read_owed_call};
+use meterchain_chain::records::{
+    OwedRecord, list_owed_calls, read_cancellation_height, read_owed_call, read_owed_call_digest,
+};
 use meterchain_models::{CallInfo, OwedCall, OwedCallPage, schema};
-use meterchain_types::{CallId, Name};
+use meterchain_types::{CallId, CallProof, Name, ResourceCost, encode};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -39,7 +41,9 @@ pub async fn get_call(scope: RequestScope, Path(id): Path<CallId>) -> ApiResult<
 fn describe_call(scope: &RequestScope, id: CallId) -> ApiResult<CallInfo> {
     let (context, head) = (&scope.context, &scope.head.chain_state);
     let (history, transaction_id) = (&context.services.history, id.transaction_id());
-    let owed_call = read_owed_call(&head.state, &id)?;
+    let digest = read_owed_call_digest(&head.state, &id)?;
+    let owed_call = (read_owed_call(&head.state, &id)?.map(OwedRecord::Call))
+        .or(digest.map(OwedRecord::Digest));
     // Whether a call of a later block is owed is not in this state yet.
     let stored = (history.find_transaction(&transaction_id)?)
         .filter(|stored| stored.height <= head.header.height);
@@ -47,7 +51,7 @@ fn describe_call(scope: &RequestScope, id: CallId) -> ApiResult<CallInfo> {
     let receipt = (stored.as_ref())
         .and_then(|stored| decoder.decode_call(FinalEntry::from(stored), id.index()));
     let (height, sender, debtor) = match (&owed_call, &stored) {
-        (Some(call), _) => (call.height, call.sender, call.debtor),
+        (Some(call), _) => (call.get_height(), call.get_sender(), call.get_debtor()),
         (None, Some(stored)) if receipt.is_some() => {
             let transaction = &stored.entry.transaction;
             (stored.height, transaction.sender, transaction.contract)
@@ -77,6 +81,9 @@ fn describe_call(scope: &RequestScope, id: CallId) -> ApiResult<CallInfo> {
         is_owed: owed_call.is_some(),
         is_cancelled: read_cancellation_height(&head.state, &id)?.is_some(),
         receipt,
+        proof: (digest.and(stored))
+            .and_then(|stored| CallProof::new(&stored.entry.receipt.calls, id.index()))
+            .map(|proof| hex::encode(encode(&proof))),
     })
 }
 
@@ -122,28 +129,57 @@ fn read_page(scope: &RequestScope, filter: &OwedCallFilter) -> ApiResult<OwedCal
     let mut page = OwedCallPage {
         height: head.header.height,
         calls: Vec::new(),
+        undescribed_ids: Vec::new(),
         next_cursor: filter.cursor,
     };
+    let history = &scope.context.services.history;
+    // The calls of one digest follow each other, and share one lookup.
+    let (mut lookup_id, mut stored, mut stored_bytes) = (None, None, 0);
     for _ in 0..MAX_SCANNED_COUNT / SCAN_LENGTH {
         let records = list_owed_calls(&head.state, page.next_cursor.as_ref(), SCAN_LENGTH)?;
         let is_last_scan = records.len() < SCAN_LENGTH;
         for (id, record) in records {
-            if page.calls.len() == filter.limit.0 || decoder.decoded_bytes > MAX_PAGE_BYTES {
+            if page.calls.len() + page.undescribed_ids.len() == filter.limit.0
+                || decoder.decoded_bytes + stored_bytes > MAX_PAGE_BYTES
+            {
                 return Ok(page);
             }
             page.next_cursor = Some(id);
-            if filter.debtor.is_none_or(|name| name == record.debtor)
-                && filter.sender.is_none_or(|name| name == record.sender)
+            let (debtor, sender) = (record.get_debtor(), record.get_sender());
+            if filter.debtor.is_some_and(|name| name != debtor)
+                || filter.sender.is_some_and(|name| name != sender)
             {
-                // A retry runs the active code, so its ABI gives the arguments their meaning.
-                let (error_code, slot) = (Some(record.error_code), head.header.slot);
-                page.calls.push(OwedCall {
-                    call: decoder.summarize_call(id, &record.call, error_code, slot),
-                    height: record.height,
-                    sender: record.sender,
-                    debtor: record.debtor,
-                });
+                continue;
             }
+            let (call, error_code) = match &record {
+                OwedRecord::Call(record) => (&record.call, Some(record.error_code)),
+                OwedRecord::Digest(_) => {
+                    let transaction_id = id.transaction_id();
+                    if lookup_id.replace(transaction_id) != Some(transaction_id) {
+                        stored = match history.searches_archive(transaction_id.expiry_slot()) {
+                            true => None,
+                            false => history.find_transaction(&transaction_id)?,
+                        };
+                        stored_bytes += (stored.as_ref()).map_or(0, |stored| {
+                            ResourceCost::of_entry(&stored.entry).bytes as usize
+                        });
+                    }
+                    let receipt = (stored.as_ref())
+                        .and_then(|stored| stored.entry.receipt.calls.get(usize::from(id.index())));
+                    let Some(receipt) = receipt else {
+                        page.undescribed_ids.push(id);
+                        continue;
+                    };
+                    (&receipt.call, receipt.error_code)
+                }
+            };
+            page.calls.push(OwedCall {
+                // A retry runs the active code, so its ABI gives the arguments their meaning.
+                call: decoder.summarize_call(id, call, error_code, head.header.slot),
+                height: record.get_height(),
+                sender,
+                debtor,
+            });
         }
         if is_last_scan {
             page.next_cursor = None;
