@@ -14,6 +14,7 @@ use meterchain_types::{
 };
 use parking_lot::Mutex;
 
+use crate::cluster::studio::Studio;
 use crate::coin::DrawLog;
 use crate::scenario::MAX_COMMON_CLOCK_OFFSET_MS;
 
@@ -32,6 +33,7 @@ pub(crate) struct Checker {
     pub chain: Chain,
     pub counters: crate::Counters,
     pub draws: DrawLog,
+    pub studio: Option<Studio>,
     pub is_halt_expected: bool,
     /// The block log of each running process, by machine index.
     pub block_logs: BTreeMap<usize, HistoryStore>,
@@ -72,6 +74,7 @@ impl Checker {
             chain,
             counters: BTreeMap::new(),
             draws: DrawLog::default(),
+            studio: None,
             is_halt_expected: false,
             block_logs: BTreeMap::new(),
             submission_times_us: BTreeMap::new(),
@@ -180,7 +183,12 @@ impl Checker {
             self.draws.record_final_entry(entry, block.header.seed());
             let is_large = get_encoded_length(&entry.receipt) >= LARGE_RECEIPT_BYTES;
             self.add_count("chain.large_receipts", is_large.into());
-            self.charge_sender(entry, block.header.slot);
+            self.charge_payer(entry, block.header.slot);
+            if let Some(studio) = &mut self.studio
+                && let Some(counter) = studio.apply_entry(entry, block.header.slot)
+            {
+                self.add_count(counter, 1);
+            }
             self.add_count(
                 format!(
                     "receipt.{}",
@@ -278,11 +286,13 @@ impl Checker {
         self.add_count("fork_switch.overlapping_blocks", overlap_count as u64);
     }
 
-    fn charge_sender(&mut self, entry: &BlockEntry, slot: u64) {
+    fn charge_payer(&mut self, entry: &BlockEntry, slot: u64) {
         let charged_us = u128::from(entry.receipt.charged_us());
         if charged_us > 0 {
-            let (scaled_usage, last_charged_slot) =
-                self.windows.entry(entry.transaction.sender).or_default();
+            let (scaled_usage, last_charged_slot) = self
+                .windows
+                .entry(entry.transaction.get_payer())
+                .or_default();
             let remaining_slots = 172_800_u128.saturating_sub((slot - *last_charged_slot).into());
             *scaled_usage = *scaled_usage * remaining_slots / 172_800 + charged_us * 1_000;
             *last_charged_slot = slot;

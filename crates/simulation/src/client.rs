@@ -17,6 +17,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::LosingPath;
 use crate::checker::Checker;
+use crate::cluster::studio::is_revocable;
 use crate::machine::Machine;
 use crate::scenario::PLAYER_COUNT;
 
@@ -230,6 +231,7 @@ impl SubmissionLog {
     ) {
         let (mut records, id) = (self.0.lock(), transaction.id());
         let counter = match result {
+            AdmissionResult::Pending if is_revocable(&transaction) => "submission.revocable",
             AdmissionResult::Pending => {
                 records
                     .accepted

@@ -9,6 +9,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::cluster::studio::add_studio;
 use crate::coin::add_coin_contract;
 use crate::machine::{MESH_PORT, Machine};
 use crate::{Attack, LosingPath, VotingStyle};
@@ -162,6 +163,8 @@ pub struct Scenario {
     pub transaction_time_us: u64,
     /// The block budget, in `arcade` transactions per second.
     pub capacity_per_second: u64,
+    /// Whether an account changes its key, its sponsorship and its code while calls depend on them.
+    pub has_studio: bool,
     /// The schedule.
     pub faults: Vec<ScheduledFault>,
 }
@@ -185,6 +188,7 @@ impl Scenario {
             transfers_per_second: 0,
             transaction_time_us: 0,
             capacity_per_second: Parameters::DEFAULT_CAPACITY,
+            has_studio: false,
             faults: Vec::new(),
         }
     }
@@ -287,11 +291,44 @@ impl Scenario {
                 scenario.add_fault(start_ms, fault_duration_ms, machine_indexes.clone(), fault);
             }
         }
+        scenario.has_studio = rng.random_ratio(1, 3);
+        if rng.random_ratio(1, 8) {
+            scenario.add_slow_flips(rng);
+        }
         scenario
             .faults
             .retain(|fault| !fault.machine_indexes.is_empty());
         scenario.faults.sort_by_key(|fault| fault.start_ms);
         scenario
+    }
+
+    /// Adds runs that take long enough for the other faults to begin within them.
+    fn add_slow_flips(&mut self, rng: &mut ChaCha8Rng) {
+        let slow_code = Fault::SlowCode {
+            ns_per_fuel: rng.random_range(1..100),
+        };
+        let slow_reads = Fault::SlowReads {
+            read_us: rng.random_range(100..10_000),
+        };
+        let cpu_limit = Fault::CpuLimit {
+            quota_ms: 20,
+            period_ms: 100,
+        };
+        for fault in [slow_code, slow_reads, cpu_limit] {
+            let indexes = self
+                .list_honest_machines()
+                .filter(|_| rng.random_ratio(2, 3));
+            self.add_fault(0, self.duration_ms, indexes, fault);
+        }
+        let path = LosingPath {
+            fuel: 5_000_000,
+            read_count: 60,
+            event_bytes: 0,
+        };
+        for start_ms in (0..self.duration_ms).step_by(1_700) {
+            let index = rng.random_range(self.list_honest_machines());
+            self.add_fault(start_ms, 1, [index], Fault::Flip(path));
+        }
     }
 
     /// Appends a fault to the schedule.
@@ -321,6 +358,9 @@ impl Scenario {
         }
         if (self.faults.iter()).any(|entry| matches!(entry.fault, Fault::Flip(_))) {
             add_coin_contract(&mut genesis);
+        }
+        if self.has_studio {
+            add_studio(&mut genesis);
         }
         genesis
     }

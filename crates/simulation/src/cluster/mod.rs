@@ -1,6 +1,7 @@
 //! Runs a scenario's schedule, restarts nodes as a service manager would, and checks recovery.
 
 mod faults;
+pub(crate) mod studio;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use meterchain_types::{Genesis, SignedTransaction};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
+use self::studio::Studio;
 use crate::byzantine::ByzantineProducer;
 use crate::checker::SharedChecker;
 use crate::client::{SubmissionLog, TransactionGenerator};
@@ -105,6 +107,8 @@ impl<'a> Cluster<'a> {
         let machines: Vec<_> = (0..scenario.get_machine_count())
             .map(create_machine)
             .collect();
+        monitor.checker.lock().studio =
+            (scenario.has_studio).then(|| Studio::new(genesis.compute_chain_id(), scenario.seed));
         let mut cluster = Self {
             generator: TransactionGenerator::new(genesis.compute_chain_id(), context.random()),
             services: machines.iter().map(|_| Service::default()).collect(),
@@ -161,6 +165,9 @@ impl<'a> Cluster<'a> {
                 self.unsent
                     .extend(missing.map(|_| self.generator.generate_transfer(final_slot)));
                 self.unsent.push(self.generator.generate_action(final_slot));
+                if let Some(studio) = &mut self.checker.lock().studio {
+                    self.unsent.push(studio.generate_transaction(final_slot));
+                }
                 if self.scenario.backlog_count > 0 {
                     self.send_shared_transaction(final_slot);
                 }

@@ -12,6 +12,7 @@ fn quick_set_keeps_the_promises_and_reaches_the_rare_paths() {
     for counter in [
         "chain.epoch_changes",
         "consensus.votes",
+        "draws.final_losses",
         "fork_switch.depth_1",
         "gate.opened",
         "gate.withheld_votes",
@@ -19,6 +20,7 @@ fn quick_set_keeps_the_promises_and_reaches_the_rare_paths() {
         "receipt.allowance_exceeded",
         "receipt.arithmetic_overflow",
         "receipt.cpu_exceeded",
+        "studio.sponsored_calls",
         "submission.allowance_exceeded",
     ] {
         assert!(
