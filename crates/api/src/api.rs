@@ -26,12 +26,13 @@ impl Api {
 
     /// Makes `block` and the state after it visible. The block must already be in the history.
     pub fn publish_final(&self, block: &FinalBlock, chain_state: &ChainState) {
-        self.0.publish_final(block, chain_state);
+        self.0.source.publish_final(block, chain_state);
+        self.0.notify_head_change();
     }
 
     /// Takes a block that is proven final and may not be applied yet. Sockets get its receipts at once.
     pub fn publish_certified(&self, block: &Block) {
-        let applied_height = self.0.get_head().chain_state.header.height;
+        let applied_height = self.0.source.get_head().chain_state.header.height;
         (self.0.delivery).queue_certified_block(block, applied_height);
         self.0.wake_moderator.end_pause();
     }
@@ -39,19 +40,21 @@ impl Api {
     /// Returns the topics of the events up to the last published block. It keeps that state in memory.
     pub fn get_topic_source(&self) -> impl TopicSource + use<> {
         HeadTopics {
-            context: self.0.clone(),
-            head: self.0.get_head(),
+            source: self.0.source.clone(),
+            head: self.0.source.get_head(),
         }
     }
 
     /// Replaces what the API knows about the node's position.
     pub fn publish_sync_report(&self, report: SyncReport) {
-        self.0.publish_sync_report(report);
+        if self.0.source.publish_sync_report(report) {
+            self.0.notify_head_change();
+        }
     }
 
     /// Returns whether later final blocks may exist than the last published one.
     pub fn is_stale(&self) -> bool {
-        self.0.get_head().is_stale()
+        self.0.source.get_head().is_stale()
     }
 
     /// Reads the TLS certificate and key again, which also happens every few seconds.

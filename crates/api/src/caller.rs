@@ -10,6 +10,10 @@ use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{Connection, Flow};
 
+/// Two slots, which covers the usual difference between two nodes.
+pub const MIN_HEIGHT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a request that waits for finality keeps waiting on a draining connection.
+pub const WAIT_GRACE_PERIOD: Duration = Duration::from_secs(1);
 pub const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone)]
@@ -38,8 +42,8 @@ impl Caller {
         let flow = Flow::new(self.client, "stream", self.connection.id);
         loop {
             let (context, caller, read) = (&self.context, self.clone(), read.clone());
-            let pool =
-                context.select_read_pool(height.is_some_and(|height| context.is_archived(height)));
+            let pool = context
+                .select_read_pool(height.is_some_and(|height| context.source.is_archived(height)));
             match pool.run_job(flow, move || read(&caller)).await {
                 Err(error) if error.is_overloaded() => {}
                 result => return result,
@@ -55,7 +59,7 @@ impl Caller {
         }
         let keeps_socket =
             self.connection.is_socket() && !self.context.delivery.dismisses_sockets();
-        let head = self.context.get_head();
+        let head = self.context.source.get_head();
         let hides_branch = head.get_health().may_be_abandoned && !self.connection.is_admin;
         match (self.allows_stale || keeps_socket) && !hides_branch {
             true => Ok(()),

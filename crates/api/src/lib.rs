@@ -4,14 +4,25 @@
 //! Every answer comes from final state. The node hands each final block to [`Api::publish_final`].
 //! Connections, reads and simulations have their own threads and use immutable states, so they never
 //! delay consensus or replay.
+//!
+//! Each module uses only those after it:
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `http` | Connections, routes and sockets |
+//! | `feeds` | One client's submissions, waits and subscriptions |
+//! | `caller`, `context` | A client, and what all clients share |
+//! | `delivery` | Tells clients which final blocks concern them |
+//! | `queries` | `StateSource`: the final head, stored blocks and their indexes |
+//! | `health`, `limits` | What the node may answer; what a client may take |
 
 mod api;
 mod caller;
 mod config;
 mod context;
+mod delivery;
 mod error;
 mod feeds;
-mod final_head;
 mod health;
 mod http;
 mod limits;

@@ -1,7 +1,6 @@
 //! What follows final blocks: subscriptions, and transactions until they are final.
 
-pub(crate) mod block_loader;
-pub(crate) mod delivery;
+pub(crate) mod history_lookup;
 pub(crate) mod submission;
 pub(crate) mod subscription;
 pub(crate) mod subscription_wait;

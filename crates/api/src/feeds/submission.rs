@@ -9,11 +9,10 @@ use meterchain_models::{TransactionResult, TransactionStatus};
 use meterchain_types::{Refusal, SignedTransaction, TransactionId};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::caller::Caller;
+use crate::caller::{Caller, MIN_HEIGHT_TIMEOUT};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::feeds::transaction_tracker::{create_refused_result, create_result};
-use crate::http::consistency::MIN_HEIGHT_TIMEOUT;
 
 const MEMPOOL_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -29,7 +28,7 @@ pub struct MinHeights {
 /// Fails if the caller's transactions must be refused before they are decoded.
 pub fn check_submissions_allowed(caller: &Caller) -> ApiResult<()> {
     let (context, now) = (&caller.context, Instant::now().into());
-    context.get_head().check_caught_up()?;
+    context.source.get_head().check_caught_up()?;
     if (context.refusal_budget).should_shed_request(&caller.connection.last_refusal, now) {
         (context.services.record_refusal)("overloaded");
         return Err(ApiError::overloaded(
@@ -47,13 +46,13 @@ pub async fn admit_transactions(
 ) -> Vec<TransactionResult> {
     let context = &*caller.context;
     let ids: Vec<_> = transactions.iter().map(SignedTransaction::id).collect();
-    let was_stale = context.get_head().is_stale();
+    let was_stale = context.source.get_head().is_stale();
     let is_behind = context.services.mempool.get_final_height() < min_heights.refusal;
     let admissions = match is_behind {
         true => Box::pin(submit_ahead_of_state(context, transactions, min_heights)).await,
         false => submit_transactions(context, transactions).await,
     };
-    let head = context.get_head();
+    let head = context.source.get_head();
     let state = &head.chain_state;
     // In a pool with room, the cause of `pending_limit` is the sender's allowance.
     let is_nearly_full = LazyCell::new(|| context.services.mempool.is_nearly_full());
@@ -112,7 +111,7 @@ async fn submit_transactions(
     context: &Context,
     transactions: Vec<SignedTransaction>,
 ) -> Vec<AdmissionResult> {
-    let origin = match context.get_head().is_stale() {
+    let origin = match context.source.get_head().is_stale() {
         true => Origin::StaleClient,
         false => Origin::Client,
     };
@@ -153,7 +152,7 @@ async fn submit_ahead_of_state(
 /// Returns whether the mempool's state reaches `height` soon.
 async fn wait_for_mempool(context: &Context, height: u64) -> bool {
     let wait = async {
-        context.wait_for_height(height).await;
+        context.source.wait_for_height(height).await;
         // The mempool gets each block just after the head does.
         while context.services.mempool.get_final_height() < height {
             sleep(MEMPOOL_POLL_INTERVAL).await;

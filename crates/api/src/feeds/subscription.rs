@@ -11,12 +11,11 @@ use meterchain_types::Refusal;
 use smallvec::SmallVec;
 use tokio::time::sleep;
 
-use crate::caller::Caller;
+use crate::caller::{Caller, WAIT_GRACE_PERIOD};
+use crate::delivery::{Inbox, Interest, Subscriber};
 use crate::error::{ApiError, ApiResult};
-use crate::feeds::delivery::{Inbox, Interest, Subscriber};
 use crate::feeds::subscription_wait::{LeasedJson, SubscriptionWait, TopicRange, WaitCause};
 use crate::feeds::transaction_filter::TransactionFilter;
-use crate::http::drain::WAIT_GRACE_PERIOD;
 use crate::limits::{Lease, Resource};
 use crate::queries::branch_check::{check_cached_block, check_incarnation};
 use crate::queries::indexed_block::{IndexedBlock, is_large_receipt};
@@ -103,7 +102,7 @@ impl Subscription {
                 topic.len()
             )));
         }
-        let head = context.get_head();
+        let head = context.source.get_head();
         let next_height = match (request.after, request.from_height) {
             (Some(_), Some(_)) => {
                 return Err(ApiError::malformed(
@@ -126,10 +125,10 @@ impl Subscription {
             check_incarnation(&head, incarnation, seen_height)?;
         }
         let is_checked = match request.after {
-            Some(block) => check_cached_block(context, &head, block)?,
+            Some(block) => check_cached_block(&context.source, &head, block)?,
             None => true,
         };
-        let first_height = context.get_first_height()?;
+        let first_height = context.source.get_first_height()?;
         if next_height < first_height {
             let subject = format!("height {next_height}");
             return Err(ApiError::history_unavailable(&subject, first_height));
@@ -192,8 +191,11 @@ impl Subscription {
     /// Returns the latest position whose block is known, if any block is.
     pub fn update_resume_position(&mut self) -> ResumePosition {
         let (context, next_height) = (&self.caller.context, self.next_height);
-        let after = (next_height.checked_sub(1))
-            .and_then(|height| context.find_block_reference(&context.get_head(), height));
+        let after = (next_height.checked_sub(1)).and_then(|height| {
+            context
+                .source
+                .find_block_reference(&context.source.get_head(), height)
+        });
         if self.is_branch_checked() && (after.is_some() || self.resume_position.after.is_none()) {
             self.resume_position = ResumePosition { next_height, after };
         }
@@ -201,7 +203,7 @@ impl Subscription {
     }
 
     fn is_branch_checked(&self) -> bool {
-        self.checked_generation == Some(self.caller.context.get_head().generation)
+        self.checked_generation == Some(self.caller.context.source.get_head().generation)
     }
 
     pub fn is_blocked(&self) -> bool {
@@ -275,13 +277,16 @@ impl Subscription {
                 return Ok(self.start_wait(WaitCause::Memory));
             }
             let key = self.get_key();
-            if !key.is_some_and(|key| context.postings.lacks_key(height, key)) {
-                let Some(block) = loaded_block.or_else(|| context.get_cached_block(height)) else {
+            if !key.is_some_and(|key| context.source.postings.lacks_key(height, key)) {
+                let Some(block) = loaded_block.or_else(|| context.source.get_cached_block(height))
+                else {
                     let field = key.map(|key| key.field);
                     return Ok(self.start_wait(WaitCause::StoredBlock { height, field }));
                 };
                 let start_index = self.next_index.unwrap_or(0);
-                let index = self.filter.find_match(context, &block, start_index)?;
+                let index = self
+                    .filter
+                    .find_match(&context.source, &block, start_index)?;
                 if let Some(index) = index.filter(|index| self.needs_read_thread(&block, *index)) {
                     let detail = self.detail;
                     return Ok(self.start_wait(WaitCause::LargeReceipt {
@@ -327,7 +332,7 @@ impl Subscription {
         self.search_end_height = self.search_end_height.max(self.next_height);
         (self.next_height, self.large_receipt) = (next_height, None);
         if after.is_none() {
-            self.checked_generation = Some(self.caller.context.get_head().generation);
+            self.checked_generation = Some(self.caller.context.source.get_head().generation);
         }
         Ok(after)
     }
@@ -369,7 +374,7 @@ impl Subscription {
                 text.pop();
                 text.extend_from_slice(br#","transactions":["#);
             }
-            let head = context.get_head();
+            let head = context.source.get_head();
             while let Some(current_index) = index.filter(|_| text.len() <= CHUNK_BYTES) {
                 if self.needs_read_thread(block, current_index) {
                     break;
@@ -377,10 +382,12 @@ impl Subscription {
                 if let Some((receipt, _lease)) = self.large_receipt.take() {
                     text.extend_from_slice(&receipt);
                 } else {
-                    let mut decoder = ReceiptDecoder::new(&context.abis, &head.chain_state);
+                    let mut decoder = ReceiptDecoder::new(&context.source.abis, &head.chain_state);
                     block.append_receipt(&mut text, current_index, self.detail, &mut decoder);
                 }
-                index = self.filter.find_match(context, block, current_index + 1)?;
+                index = self
+                    .filter
+                    .find_match(&context.source, block, current_index + 1)?;
                 text.extend(index.map(|_| b','));
             }
             self.next_index = index;

@@ -14,17 +14,15 @@ use tokio::time::sleep;
 
 use crate::caller::Caller;
 use crate::context::Context;
+use crate::delivery::Inbox;
 use crate::error::{ApiError, ApiResult};
-use crate::feeds::block_loader::load_delivered_block;
-use crate::feeds::delivery::Inbox;
-use crate::final_head::FinalHead;
 use crate::health::BootTime;
 use crate::limits::{Lease, Resource};
 use crate::queries::branch_check::{check_cached_block, check_stored_block, report_mismatch};
+use crate::queries::final_head::FinalHead;
 use crate::queries::indexed_block::IndexedBlock;
 use crate::queries::postings::FilterField;
 use crate::queries::receipts::ReceiptDecoder;
-use crate::queries::topic_coverage::TopicCoverage;
 
 /// How long a loaded block is kept for a subscription that does not take it.
 const BLOCK_RETENTION: Duration = Duration::from_millis(100);
@@ -131,10 +129,17 @@ async fn resolve_cause(
         }
         WaitCause::StoredBlock { height, field } => {
             // A certified block that has left the cache is readable again once it is applied.
-            context.wait_for_height(height).await;
-            let load = context
-                .block_loader
-                .load_indexed_block(caller, height, field);
+            context.source.wait_for_height(height).await;
+            let read = move |Caller { context, .. }: &Caller| {
+                let block = context.source.load_delivered_block(height)?;
+                if let Some(field) = field {
+                    context.source.get_postings(&block, field)?;
+                }
+                Ok(block)
+            };
+            let load = (context.block_loader).share_load(height, field, || {
+                caller.run_subscription_read(Some(height), read)
+            });
             *retained_block = Some(load.await?);
         }
         WaitCause::LargeReceipt {
@@ -142,11 +147,11 @@ async fn resolve_cause(
             index,
             detail,
         } => {
-            let cached_block = context.get_cached_block(height);
+            let cached_block = context.source.get_cached_block(height);
             let load_height = cached_block.is_none().then_some(height);
             let encode = move |caller: &Caller| {
                 let block = (cached_block.clone())
-                    .map_or_else(|| load_delivered_block(&caller.context, height), Ok)?;
+                    .map_or_else(|| caller.context.source.load_delivered_block(height), Ok)?;
                 encode_large_receipt(caller, block, index, detail)
             };
             let (block, receipt) = caller.run_subscription_read(load_height, encode).await?;
@@ -177,15 +182,16 @@ async fn check_branch(
             && !head.is_stale()
     };
     (caller.context)
+        .source
         .wait_until_head(|head| has_passed(head) || excludes_block(head))
         .await;
     let check = move |Caller { context, .. }: &Caller| {
-        let head = context.get_head();
+        let head = context.source.get_head();
         if !has_passed(&head) {
             return Err(report_mismatch(&head, block));
         }
-        if !check_cached_block(context, &head, block)? {
-            check_stored_block(context, &head, block)?;
+        if !check_cached_block(&context.source, &head, block)? {
+            check_stored_block(&context.source, &head, block)?;
         }
         Ok(head.generation)
     };
@@ -196,8 +202,10 @@ async fn check_branch(
 
 /// Fails if a deployment in `range` lacks a topic that its contract has now.
 fn check_topics(context: &Context, range: TopicRange) -> ApiResult<()> {
-    let state = &context.get_head().chain_state;
-    let coverage = TopicCoverage::load(context, state, range.contract, range.event)?;
+    let state = &context.source.get_head().chain_state;
+    let coverage = context
+        .source
+        .load_topic_coverage(state, range.contract, range.event)?;
     if coverage.find_gap_in_active_topics(&(0..u64::MAX)).is_none() {
         return Ok(());
     }
@@ -221,8 +229,8 @@ fn encode_large_receipt(
     detail: ReceiptDetail,
 ) -> ApiResult<(Arc<IndexedBlock>, LeasedJson)> {
     connection.block_for_room()?;
-    let (head, mut text) = (context.get_head(), Vec::new());
-    let mut decoder = ReceiptDecoder::new(&context.abis, &head.chain_state);
+    let (head, mut text) = (context.source.get_head(), Vec::new());
+    let mut decoder = ReceiptDecoder::new(&context.source.abis, &head.chain_state);
     block.append_receipt(&mut text, index, detail, &mut decoder);
     let lease = connection.acquire_lease(Resource::Bytes, text.len());
     Ok((block, (text, lease)))

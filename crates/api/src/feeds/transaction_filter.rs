@@ -3,9 +3,9 @@
 use meterchain_types::{LocalFault, Name};
 use smallvec::SmallVec;
 
-use crate::context::Context;
 use crate::queries::indexed_block::IndexedBlock;
 use crate::queries::postings::{FilterField, FilterKey, Postings};
+use crate::queries::state_source::StateSource;
 
 /// This many candidates are checked without asking whether another field has fewer.
 const MAX_FEW_CANDIDATES: usize = 16;
@@ -38,13 +38,13 @@ impl TransactionFilter {
     /// Returns the first index from `start_index` on whose entry matches.
     pub fn find_match(
         &self,
-        context: &Context,
+        source: &StateSource,
         block: &IndexedBlock,
         start_index: usize,
     ) -> Result<Option<usize>, LocalFault> {
         let mut shortest: Option<(usize, &Postings, FilterKey)> = None;
         for key in self.list_keys() {
-            let postings = block.get_postings(context, key.field)?;
+            let postings = source.get_postings(block, key.field)?;
             let count = postings.iter_indexes(key, start_index).len();
             if shortest.is_none_or(|(shortest_count, ..)| count < shortest_count) {
                 shortest = Some((count, postings, key));
@@ -57,7 +57,7 @@ impl TransactionFilter {
             return Ok((start_index < block.block.entries.len()).then_some(start_index));
         };
         for index in postings.iter_indexes(key, start_index) {
-            if self.matches_entry(context, block, index)? {
+            if self.matches_entry(source, block, index)? {
                 return Ok(Some(index));
             }
         }
@@ -66,7 +66,7 @@ impl TransactionFilter {
 
     fn matches_entry(
         &self,
-        context: &Context,
+        source: &StateSource,
         block: &IndexedBlock,
         index: usize,
     ) -> Result<bool, LocalFault> {
@@ -87,8 +87,8 @@ impl TransactionFilter {
             let Some(topic) = &self.topic else {
                 return Ok(true);
             };
-            let (head, slot) = (context.get_head(), block.block.header.slot);
-            let abi = (context.abis).load_receipt_abi(&head.chain_state, event.contract, slot)?;
+            let (head, slot) = (source.get_head(), block.block.header.slot);
+            let abi = (source.abis).load_receipt_abi(&head.chain_state, event.contract, slot)?;
             let mut has_topic = false;
             if let Some(abi) = abi {
                 abi.visit_topics(event.name.as_str(), &event.data, |value| {

@@ -9,10 +9,10 @@ use meterchain_types::TransactionId;
 
 use crate::caller::Caller;
 use crate::context::Context;
+use crate::delivery::Inbox;
 use crate::error::{ApiError, ApiResult};
-use crate::feeds::delivery::Inbox;
+use crate::feeds::history_lookup::HistoryLookups;
 use crate::limits::{Lease, Resource};
-use crate::queries::history_lookup::HistoryLookups;
 use crate::queries::indexed_block::is_large_receipt;
 use crate::queries::receipts::{FinalEntry, ReceiptDecoder};
 
@@ -214,7 +214,7 @@ fn search_recent_blocks(
     detail: ReceiptDetail,
 ) -> Search {
     let delivered_height = context.delivery.get_height();
-    let head = context.get_head();
+    let head = context.source.get_head();
     let (state, height) = (&head.chain_state, head.chain_state.header.height);
     let is_applied = state.header.slot > id.expiry_slot() || state.history.contains(&id);
     let (heights, fallback) = match is_applied {
@@ -222,11 +222,14 @@ fn search_recent_blocks(
         false if accepts_unapplied => (height + 1..=delivered_height, Search::Undecided),
         false => return Search::Undecided,
     };
-    let block = context.recent_blocks.find_transaction_block(&id, heights);
+    let block = context
+        .source
+        .recent_blocks
+        .find_transaction_block(&id, heights);
     let entry = block.as_ref().and_then(|block| block.find_entry(&id));
     let is_cheap = |entry: &FinalEntry<'_>| !is_large_receipt(entry.entry, detail);
     entry.filter(is_cheap).map_or(fallback, |entry| {
-        let mut decoder = ReceiptDecoder::new(&context.abis, state);
+        let mut decoder = ReceiptDecoder::new(&context.source.abis, state);
         Search::Decided(create_final_decision(entry, detail, &mut decoder))
     })
 }

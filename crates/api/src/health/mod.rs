@@ -23,7 +23,8 @@ pub enum SyncPhase {
     Isolated,
     /// It applies no more blocks, because its replay contradicts a certificate.
     Diverged,
-    /// It applies no more blocks, because it has seen a final block of another branch.
+    /// It applies no more blocks, because a recovery has abandoned its branch or it has seen a
+    /// conflicting certificate.
     Conflicted,
 }
 
@@ -39,8 +40,6 @@ impl SyncPhase {
 pub struct SyncReport {
     /// Whether it keeps up.
     pub phase: SyncPhase,
-    /// Whether peers have later blocks that the node cannot link to its own.
-    pub is_branch_unknown: bool,
     /// The longest time that blocks take from the producers into the node's state, by its round
     /// trips and its lag. `None` means that it is unknown.
     pub max_delay: Option<Duration>,
@@ -53,7 +52,6 @@ impl From<SyncPhase> for SyncReport {
     fn from(phase: SyncPhase) -> Self {
         Self {
             phase,
-            is_branch_unknown: false,
             max_delay: None,
             is_connected: Arc::new(|| false),
         }
@@ -80,16 +78,15 @@ pub struct NodeHealth {
 }
 
 impl NodeHealth {
-    /// Judges a node whose final block has `age`.
-    pub fn compute(report: &SyncReport, age: Duration, max_age: Duration) -> Self {
-        let phase = report.phase;
+    /// Judges a node in `phase` whose final block has `age`.
+    pub fn compute(phase: SyncPhase, age: Duration, max_age: Duration) -> Self {
         Self {
             age,
             has_caught_up: phase.has_caught_up(),
             is_stale: phase != SyncPhase::Current || age > max_age,
             is_lagging: phase == SyncPhase::Lagging,
             has_diverged: matches!(phase, SyncPhase::Diverged | SyncPhase::Conflicted),
-            may_be_abandoned: phase == SyncPhase::Conflicted || report.is_branch_unknown,
+            may_be_abandoned: phase == SyncPhase::Conflicted,
             can_serve_sockets: matches!(phase, SyncPhase::Current | SyncPhase::Lagging),
         }
     }

@@ -2,7 +2,6 @@
 
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
 use meterchain_models::Freshness;
@@ -10,10 +9,11 @@ use meterchain_types::{Hash, Refusal};
 use serde_json::json;
 use tokio::time::timeout;
 
+use crate::caller::MIN_HEIGHT_TIMEOUT;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::final_head::FinalHead;
 use crate::queries::branch_check::check_incarnation;
+use crate::queries::final_head::FinalHead;
 use crate::trusted_proxies::X_FORWARDED_FOR;
 
 pub const CHAIN_ID: HeaderName = HeaderName::from_static("meterchain-chain-id");
@@ -27,9 +27,6 @@ pub const PROTOCOL_VERSION: HeaderName = HeaderName::from_static("meterchain-pro
 pub const REFUSAL_HEIGHT: HeaderName = HeaderName::from_static("meterchain-refusal-height");
 pub const STALE: HeaderName = HeaderName::from_static("meterchain-stale");
 pub const AGE_MS: HeaderName = HeaderName::from_static("meterchain-age-ms");
-
-/// Two slots, which covers the usual difference between two nodes.
-pub const MIN_HEIGHT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns the value of the header `name`, which must be what `expected` describes.
 pub fn parse_header<T: FromStr>(
@@ -61,7 +58,7 @@ pub fn parse_requirements(context: &Context, headers: &HeaderMap) -> ApiResult<R
         headers.contains_key(X_FORWARDED_FOR) || headers.contains_key(header::FORWARDED);
     let min_height = parse_header(headers, &MIN_HEIGHT, "a height")?.unwrap_or(0);
     if let Some(incarnation) = parse_header(headers, &INCARNATION, "an incarnation's number")? {
-        check_incarnation(&context.get_head(), incarnation, min_height)?;
+        check_incarnation(&context.source.get_head(), incarnation, min_height)?;
     }
     Ok(Requirements {
         min_height,
@@ -83,8 +80,12 @@ pub fn check_chain_id(context: &Context, expected: Option<Hash>) -> ApiResult<()
 
 /// Returns a head at `min_height` or above, or `not_ready` if none arrives soon.
 pub async fn wait_for_head(context: &Context, min_height: u64) -> ApiResult<Arc<FinalHead>> {
-    let _ = timeout(MIN_HEIGHT_TIMEOUT, context.wait_for_height(min_height)).await;
-    let head = context.get_head();
+    let _ = timeout(
+        MIN_HEIGHT_TIMEOUT,
+        context.source.wait_for_height(min_height),
+    )
+    .await;
+    let head = context.source.get_head();
     let height = head.chain_state.header.height;
     if height < min_height {
         return Err(ApiError::from(Refusal::NotReady {})

@@ -14,12 +14,12 @@ use tower::ServiceExt;
 use crate::caller::Caller;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::final_head::FinalHead;
 use crate::http::consistency::{Requirements, parse_requirements, wait_for_head, write_headers};
 use crate::http::request_body::{REQUEST_OVERHEAD_BYTES, RequestBody, discard_body};
 use crate::http::request_scope::{RequestScope, ResponseFreshness};
 use crate::http::routes::{TRANSACTIONS_PATH, answer_submission};
 use crate::limits::{Connection, Lease, Resource};
+use crate::queries::final_head::FinalHead;
 use crate::trusted_proxies::find_client_address;
 
 /// The most that an HTTP/2 client can send before the node reads it.
@@ -72,7 +72,7 @@ impl Dispatcher {
         } else {
             Box::pin(self.route_request(request, client, requirements, lease)).await
         };
-        let freshness = freshness.unwrap_or_else(|| self.context.get_head().get_freshness());
+        let freshness = freshness.unwrap_or_else(|| self.context.source.get_head().get_freshness());
         write_headers(&self.context, freshness, response.headers_mut());
         response
     }
@@ -102,12 +102,12 @@ impl Dispatcher {
             path.starts_with("/v1/") && !["/v1/status", "/v1/chain", SOCKET_PATH].contains(&path);
         if is_chain_data
             && !self.connection.is_admin
-            && self.context.get_head().get_health().may_be_abandoned
+            && self.context.source.get_head().get_health().may_be_abandoned
         {
             requirements.allows_stale = false;
         }
         if !requirements.allows_stale {
-            self.context.get_head().check_fresh()?;
+            self.context.source.get_head().check_fresh()?;
         }
         Ok(requirements)
     }
@@ -173,7 +173,7 @@ impl Dispatcher {
         body: &Incoming,
         min_height: u64,
     ) -> ApiResult<Arc<FinalHead>> {
-        let head = self.context.get_head();
+        let head = self.context.source.get_head();
         if head.chain_state.header.height >= min_height {
             return Ok(head);
         }

@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 
+use crate::caller::WAIT_GRACE_PERIOD;
 use crate::context::Context;
 
-/// How long a request that waits for finality keeps waiting on a draining connection.
-pub const WAIT_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// Connections are closed in steps, so that their handshakes do not reach the other nodes at once.
 const STEP_INTERVAL: Duration = Duration::from_millis(20);
 const MIN_STEP_SIZE: usize = 50;

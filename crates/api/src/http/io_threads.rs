@@ -1,20 +1,14 @@
 //! The threads that serve connections. Consensus and the relay do not use them, so no client can
 //! delay their tasks.
 
-use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::context::Context;
 
 const MAX_DEFAULT_THREAD_COUNT: usize = 4;
-/// Under load, a thread wakes at most once in this time. A wake-up costs more than a request, so each
-/// then handles several, like a network card with interrupt moderation.
-const MIN_WAKE_INTERVAL: Duration = Duration::from_millis(4);
 /// The number of watched transactions from which the node counts as under load.
 const MIN_MODERATED_WATCHERS: usize = 128;
 
@@ -51,32 +45,5 @@ impl Drop for IoThreads {
         if let Some(runtime) = self.0.take() {
             runtime.shutdown_background();
         }
-    }
-}
-
-/// Lets a new block end the pause of the I/O threads, so that only input is delayed.
-#[derive(Default)]
-pub struct WakeModerator {
-    has_block: Mutex<bool>,
-    signal: Condvar,
-}
-
-impl WakeModerator {
-    pub fn end_pause(&self) {
-        *self.has_block.lock() = true;
-        self.signal.notify_all();
-    }
-
-    /// Runs when a thread has no more work.
-    fn pause_thread(&self) {
-        thread_local! {
-            static NEXT_WAKE_TIME: Cell<Instant> = Cell::new(Instant::now());
-        }
-        let mut has_block = self.has_block.lock();
-        if !*has_block {
-            self.signal.wait_until(&mut has_block, NEXT_WAKE_TIME.get());
-        }
-        *has_block = false;
-        NEXT_WAKE_TIME.set(Instant::now() + MIN_WAKE_INTERVAL);
     }
 }

@@ -13,10 +13,10 @@ use serde::Serialize;
 use crate::caller::Caller;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::final_head::FinalHead;
 use crate::http::consistency::Requirements;
 use crate::limits::{Connection, Flow};
 use crate::payload::Payload;
+use crate::queries::final_head::FinalHead;
 
 /// The node, the client's connection, and the head that the response's headers describe. A request
 /// that waits must drop it, because the head keeps a state in memory.

@@ -22,8 +22,8 @@ use tower::{Layer, ServiceExt};
 use tower_http::cors::CorsLayer;
 
 use crate::context::Context;
+use crate::delivery::deliver_blocks;
 use crate::error::ApiError;
-use crate::feeds::delivery::deliver_blocks;
 use crate::http::admin;
 use crate::http::connection_task::{CoalescingSocket, RequestExecutor};
 use crate::http::consistency::write_headers;
@@ -70,7 +70,10 @@ pub async fn serve_connections(context: Arc<Context>, listener: TcpListener) -> 
         TcpListener::from_std(listener)
     };
     let (mut tasks, handle) = (JoinSet::new(), &handle);
-    tasks.spawn_on(deliver_blocks(context.clone()), handle);
+    let deliver = async |context: Arc<Context>| {
+        deliver_blocks(&context.source, &context.delivery, &context.connections).await
+    };
+    tasks.spawn_on(deliver(context.clone()), handle);
     if let Some(tls) = tls.clone() {
         let context = context.clone();
         tasks.spawn_on(
@@ -259,7 +262,7 @@ impl Server {
             let mut response = error.clone().into_response();
             write_headers(
                 &self.context,
-                self.context.get_head().get_freshness(),
+                self.context.source.get_head().get_freshness(),
                 response.headers_mut(),
             );
             std::future::ready(Ok::<_, Infallible>(response))

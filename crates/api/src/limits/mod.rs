@@ -6,6 +6,7 @@ mod fair_pool;
 mod fair_queue;
 mod rate_limiter;
 mod refusal_budget;
+mod wake_moderator;
 
 pub use connection::{Connection, Lease, Peer, Resource};
 pub use connection_table::ConnectionTable;
@@ -13,3 +14,4 @@ pub use fair_pool::FairPool;
 pub use fair_queue::Flow;
 pub use rate_limiter::ClientRateLimiter;
 pub use refusal_budget::RefusalBudget;
+pub use wake_moderator::WakeModerator;

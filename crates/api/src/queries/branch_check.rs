@@ -5,9 +5,9 @@ use meterchain_models::BlockReference;
 use meterchain_types::{Lineage, Refusal};
 use serde_json::json;
 
-use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::final_head::FinalHead;
+use crate::queries::final_head::FinalHead;
+use crate::queries::state_source::StateSource;
 
 /// Checks the block that a client has seen at `height` in `incarnation`, by the recoveries alone.
 pub fn check_incarnation(head: &FinalHead, incarnation: u32, height: u64) -> ApiResult<()> {
@@ -34,12 +34,12 @@ fn find_resume_height(lineage: &Lineage, incarnation: u32) -> Option<u64> {
 
 /// Checks `block` without a read. Returns false if that needs [`check_stored_block`].
 pub fn check_cached_block(
-    context: &Context,
+    source: &StateSource,
     head: &FinalHead,
     block: BlockReference,
 ) -> ApiResult<bool> {
     let header = &head.chain_state.header;
-    match context.find_block_reference(head, block.height) {
+    match source.find_block_reference(head, block.height) {
         Some(actual) if actual == block => Ok(true),
         None if block.height <= header.height || block.slot > header.slot => Ok(false),
         _ => Err(report_mismatch(head, block)),
@@ -48,11 +48,11 @@ pub fn check_cached_block(
 
 /// Checks `block`, whose height `head` has reached, against the history.
 pub fn check_stored_block(
-    context: &Context,
+    source: &StateSource,
     head: &FinalHead,
     block: BlockReference,
 ) -> ApiResult<()> {
-    let history = &context.services.history;
+    let history = &source.history;
     let is_on_branch = if let Some(header) = history.read_header(block.height)? {
         BlockReference::from(&header) == block
     } else if let Some(child) = history.read_header(block.height + 1)? {
@@ -61,7 +61,7 @@ pub fn check_stored_block(
         let subject = format!("height {}", block.height);
         return Err(ApiError::history_unavailable(
             &subject,
-            context.get_first_height()?,
+            source.get_first_height()?,
         ));
     };
     match is_on_branch {

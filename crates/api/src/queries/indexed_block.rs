@@ -8,7 +8,6 @@ use ahash::HashMap;
 use meterchain_models::ReceiptDetail;
 use meterchain_types::{Block, BlockEntry, LocalFault, TransactionId};
 
-use crate::context::Context;
 use crate::payload::append_json;
 use crate::queries::postings::{FilterField, Postings};
 use crate::queries::receipts::{FinalEntry, ReceiptDecoder, describe_block};
@@ -66,17 +65,16 @@ impl IndexedBlock {
         ))
     }
 
-    pub fn get_postings(
+    pub fn get_or_build_postings(
         &self,
-        context: &Context,
         field: FilterField,
+        build: impl FnOnce() -> Result<Arc<Postings>, LocalFault>,
     ) -> Result<&Postings, LocalFault> {
         let cell = &self.postings[field as usize];
         if let Some(postings) = cell.get() {
             return Ok(postings);
         }
-        let postings = Arc::new(Postings::build(context, &self.block, field)?);
-        (context.postings).insert_postings(self.block.header.height, postings.clone());
+        let postings = build()?;
         Ok(cell.get_or_init(|| postings))
     }
 

@@ -2,10 +2,12 @@
 
 pub(crate) mod abi_cache;
 pub(crate) mod block_cache;
+pub(crate) mod block_loader;
 pub(crate) mod branch_check;
-pub(crate) mod history_lookup;
+pub(crate) mod final_head;
 pub(crate) mod indexed_block;
 pub(crate) mod postings;
 pub(crate) mod receipts;
+pub(crate) mod state_source;
 pub(crate) mod topic_coverage;
 pub(crate) mod topic_source;

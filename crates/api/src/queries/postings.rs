@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use meterchain_abi::Abi;
+use meterchain_chain::ChainState;
 use meterchain_types::{Block, LocalFault, Name};
 use parking_lot::RwLock;
 
-use crate::context::Context;
+use crate::queries::abi_cache::AbiCache;
 
 /// About three minutes of topics at 4,000 events a second. An idle feed's position is 45 s old at most.
 const MAX_CACHED_BYTES: usize = 8 << 20;
@@ -57,8 +58,13 @@ pub struct Postings {
 
 impl Postings {
     /// Fails if the ABI of an event cannot be read.
-    pub fn build(context: &Context, block: &Block, field: FilterField) -> Result<Self, LocalFault> {
-        let (head, mut pairs) = (context.get_head(), Vec::new());
+    pub fn build(
+        abis: &AbiCache,
+        state: &ChainState,
+        block: &Block,
+        field: FilterField,
+    ) -> Result<Self, LocalFault> {
+        let mut pairs = Vec::new();
         let mut previous_abi: Option<(Name, Option<Arc<Abi>>)> = None;
         for (entry, index) in block.entries.iter().zip(0..) {
             let mut add_value =
@@ -77,11 +83,7 @@ impl Postings {
                         let (contract, slot) = (event.contract, block.header.slot);
                         let abi = match previous_abi.take_if(|(name, _)| *name == contract) {
                             Some((_, abi)) => abi,
-                            None => (context.abis).load_receipt_abi(
-                                &head.chain_state,
-                                contract,
-                                slot,
-                            )?,
+                            None => abis.load_receipt_abi(state, contract, slot)?,
                         };
                         if let Some(abi) = &abi {
                             abi.visit_topics(event.name.as_str(), &event.data, &mut add_value);

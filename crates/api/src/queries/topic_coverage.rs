@@ -17,8 +17,8 @@ use meterchain_types::{
 use parking_lot::Mutex;
 use serde_json::json;
 
-use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
+use crate::queries::abi_cache::AbiCache;
 
 /// Keeps each contract's periods until its next deployment is activated.
 #[derive(Default)]
@@ -59,16 +59,16 @@ pub struct TopicGap<'a> {
 }
 
 impl TopicCoverage {
-    /// It reads `state`, and so needs a read thread.
     pub fn load(
-        context: &Context,
+        cache: &TopicCoverageCache,
+        abi_cache: &AbiCache,
         state: &ChainState,
         contract: Option<Name>,
         event: Option<Name>,
     ) -> Result<Self, LocalFault> {
         let names = contract.map_or_else(|| list_contracts(state), |name| Ok(vec![name]))?;
         let contracts = (names.into_iter())
-            .map(|name| load_periods(context, state, name))
+            .map(|name| load_periods(cache, abi_cache, state, name))
             .collect::<Result<_, _>>()?;
         Ok(Self { contracts, event })
     }
@@ -172,7 +172,8 @@ fn list_contracts(state: &ChainState) -> Result<Vec<Name>, LocalFault> {
 }
 
 fn load_periods(
-    context: &Context,
+    cache: &TopicCoverageCache,
+    abi_cache: &AbiCache,
     state: &ChainState,
     contract: Name,
 ) -> Result<Arc<ContractPeriods>, LocalFault> {
@@ -181,7 +182,7 @@ fn load_periods(
         .versions;
     let is_full = versions.len() >= ContractRecord::MAX_VERSIONS;
     versions.retain(|version| version.activation_slot <= state.header.slot);
-    let cache = &context.topic_coverage.0;
+    let cache = &cache.0;
     if let Some(cached) = cache.lock().get(&contract)
         && cached.activated_versions == versions
     {
@@ -189,7 +190,7 @@ fn load_periods(
     }
     let mut abis = HashMap::default();
     for ContractVersion { code_hash, .. } in &versions {
-        if let Ok(abi) = context.abis.load_abi(&state.state, code_hash)? {
+        if let Ok(abi) = abi_cache.load_abi(&state.state, code_hash)? {
             abis.insert(*code_hash, abi);
         }
     }

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use meterchain_storage::TopicSource;
 use meterchain_types::{Event, LocalFault};
 
-use crate::context::Context;
-use crate::final_head::FinalHead;
+use crate::queries::final_head::FinalHead;
+use crate::queries::state_source::StateSource;
 
 /// The topics by the deployments in the state of `head`, which keeps all earlier ones.
 pub struct HeadTopics {
-    pub context: Arc<Context>,
+    pub source: Arc<StateSource>,
     pub head: Arc<FinalHead>,
 }
 
@@ -21,7 +21,7 @@ impl TopicSource for HeadTopics {
 
     fn list_topics(&self, slot: u64, event: &Event) -> Result<Vec<String>, LocalFault> {
         let abi =
-            (self.context.abis).load_receipt_abi(&self.head.chain_state, event.contract, slot)?;
+            (self.source.abis).load_receipt_abi(&self.head.chain_state, event.contract, slot)?;
         Ok(abi.map_or_else(Vec::new, |abi| {
             abi.list_topics(event.name.as_str(), &event.data)
         }))

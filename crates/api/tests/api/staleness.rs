@@ -247,19 +247,15 @@ fn state_from_before_a_suspension_is_stale_until_the_node_has_a_new_block() {
 #[test]
 fn each_phase_permits_only_its_answers() {
     run_test(async |server| {
-        for (phase, is_branch_unknown, expected) in [
-            (SyncPhase::Starting, false, [503, 503, 200]),
-            (SyncPhase::Current, false, [200, 200, 200]),
-            (SyncPhase::Lagging, false, [503, 200, 200]),
-            (SyncPhase::Lagging, true, [503, 503, 503]),
-            (SyncPhase::Isolated, false, [503, 200, 200]),
-            (SyncPhase::Diverged, false, [503, 503, 200]),
-            (SyncPhase::Conflicted, false, [503, 503, 503]),
+        for (phase, expected) in [
+            (SyncPhase::Starting, [503, 503, 200]),
+            (SyncPhase::Current, [200, 200, 200]),
+            (SyncPhase::Lagging, [503, 200, 200]),
+            (SyncPhase::Isolated, [503, 200, 200]),
+            (SyncPhase::Diverged, [503, 503, 200]),
+            (SyncPhase::Conflicted, [503, 503, 503]),
         ] {
-            server.api.publish_sync_report(SyncReport {
-                is_branch_unknown,
-                ..phase.into()
-            });
+            server.set_phase(phase);
             let mut statuses = Vec::new();
             for path in ["/health/ready", "/v1/accounts/player0", "/v1/blocks/0"] {
                 statuses.push(send_request(server.build_get(path)).await.0);

@@ -24,7 +24,6 @@ use crate::http::extract::{PageLimit, Path, Query};
 use crate::http::request_scope::RequestScope;
 use crate::payload::Payload;
 use crate::queries::receipts::{MAX_DECODED_BYTES, ReceiptDecoder};
-use crate::queries::topic_coverage::TopicCoverage;
 use crate::queries::topic_source::HeadTopics;
 
 /// How long a request continues a search that has found nothing, before it returns a cursor.
@@ -222,13 +221,14 @@ async fn answer_with_page<T: Serialize>(
     let deadline = Instant::now() + EMPTY_SEARCH_TIMEOUT;
     loop {
         let next_height = cursor.and_then(HistoryCursor::get_next_height);
-        let reads_archive = next_height.is_some_and(|height| scope.context.is_archived(height));
+        let reads_archive =
+            next_height.is_some_and(|height| scope.context.source.is_archived(height));
         let mut filter = filter.clone();
         let search = move |scope: &RequestScope| {
             if let Some(name) = account {
                 filter.sponsor = has_been_sponsor(scope, name)?.then_some(name);
             }
-            let history = scope.context.select_history(reads_archive);
+            let history = scope.context.source.select_history(reads_archive);
             let mut limit = limit;
             loop {
                 let page =
@@ -242,7 +242,7 @@ async fn answer_with_page<T: Serialize>(
                     (None, Some(slot)) if page.lost_end_height.is_none() => {
                         find_first_height(&history, slot, scope.get_height())?
                     }
-                    _ => scope.context.get_first_height()?,
+                    _ => scope.context.source.get_first_height()?,
                 };
                 let bounds = PageBounds {
                     height: origin.map_or(scope.get_height(), |block| block.height),
@@ -301,7 +301,10 @@ async fn find_topic_start_slot(
     let (contract, event, slots) = (filter.contract, filter.event, filter.slots.clone());
     let find_slot = move |scope: &RequestScope| {
         let coverage =
-            TopicCoverage::load(&scope.context, &scope.head.chain_state, contract, event)?;
+            scope
+                .context
+                .source
+                .load_topic_coverage(&scope.head.chain_state, contract, event)?;
         match has_start {
             true => coverage.check_range(&slots).map(|()| None),
             false => Ok((coverage.find_gap_in_active_topics(&slots)).map(|gap| gap.slots.end)),
@@ -318,7 +321,7 @@ fn find_first_height(history: &HistoryStore, slot: u64, last_height: u64) -> Api
 
 fn get_topics(scope: &RequestScope) -> HeadTopics {
     HeadTopics {
-        context: scope.context.clone(),
+        source: scope.context.source.clone(),
         head: scope.head.clone(),
     }
 }
@@ -339,7 +342,7 @@ fn describe_entries(
     filter: &HistoryFilter,
     page: &HistoryPage,
 ) -> Result<Vec<HistoryEntry>, PageError> {
-    let mut decoder = ReceiptDecoder::new(&scope.context.abis, &scope.head.chain_state);
+    let mut decoder = ReceiptDecoder::new(&scope.context.source.abis, &scope.head.chain_state);
     let topics = get_topics(scope);
     let entries = page.transactions.iter().enumerate().map(|(index, stored)| {
         let receipt = &stored.entry.receipt;

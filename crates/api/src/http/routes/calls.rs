@@ -47,7 +47,7 @@ fn describe_call(scope: &RequestScope, id: CallId) -> ApiResult<CallInfo> {
     // Whether a call of a later block is owed is not in this state yet.
     let stored = (history.find_transaction(&transaction_id)?)
         .filter(|stored| stored.height <= head.header.height);
-    let mut decoder = ReceiptDecoder::new(&context.abis, head);
+    let mut decoder = ReceiptDecoder::new(&context.source.abis, head);
     let receipt = (stored.as_ref())
         .and_then(|stored| decoder.decode_call(FinalEntry::from(stored), id.index()));
     let (height, sender, debtor) = match (&owed_call, &stored) {
@@ -60,7 +60,7 @@ fn describe_call(scope: &RequestScope, id: CallId) -> ApiResult<CallInfo> {
             let subject = "the lifetime of the call's transaction";
             return Err(ApiError::history_unavailable(
                 subject,
-                context.get_first_height()?,
+                context.source.get_first_height()?,
             ));
         }
         (None, _) => {
@@ -125,7 +125,7 @@ pub async fn list_owed(
 
 fn read_page(scope: &RequestScope, filter: &OwedCallFilter) -> ApiResult<OwedCallPage> {
     let head = &scope.head.chain_state;
-    let mut decoder = ReceiptDecoder::new(&scope.context.abis, head);
+    let mut decoder = ReceiptDecoder::new(&scope.context.source.abis, head);
     let mut page = OwedCallPage {
         height: head.header.height,
         calls: Vec::new(),

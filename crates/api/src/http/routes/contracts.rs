@@ -95,7 +95,7 @@ pub async fn get_abi(
     scope.head.check_caught_up()?;
     let read = move |scope: &RequestScope| {
         let head = &scope.head.chain_state;
-        scope.context.abis.load_active_abi(
+        scope.context.source.abis.load_active_abi(
             &head.state,
             name,
             version.slot.unwrap_or(head.header.slot),

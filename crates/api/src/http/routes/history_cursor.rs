@@ -27,12 +27,13 @@ impl PageCursor {
             return scope.wait_for_state(self.position.get_next_height()).await;
         };
         check_incarnation(&scope.head, self.incarnation, origin.height)?;
-        let is_checked = check_cached_block(&scope.context, &scope.head, origin)?;
+        let is_checked = check_cached_block(&scope.context.source, &scope.head, origin)?;
         let scope = scope.wait_for_state(Some(origin.height)).await?;
         if !is_checked {
-            let check =
-                move |scope: &RequestScope| check_stored_block(&scope.context, &scope.head, origin);
-            let reads_archive = scope.context.is_archived(origin.height);
+            let check = move |scope: &RequestScope| {
+                check_stored_block(&scope.context.source, &scope.head, origin)
+            };
+            let reads_archive = scope.context.source.is_archived(origin.height);
             scope.clone().run_read(reads_archive, check).await?;
         }
         Ok(scope)

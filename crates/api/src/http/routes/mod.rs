@@ -33,7 +33,6 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub use self::blocks::load_block;
 pub use self::transactions::{TRANSACTIONS_PATH, answer_submission};
 use crate::error::ApiError;
 use crate::http::consistency::{

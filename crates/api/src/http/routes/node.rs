@@ -25,7 +25,7 @@ pub async fn get_status(
         chain_id: services.chain.id(),
         incarnation: freshness.incarnation,
         protocol_version: freshness.protocol_version,
-        first_height: context.get_first_height()?,
+        first_height: context.source.get_first_height()?,
         final_height: header.height,
         final_slot: header.slot,
         final_block_id: header.id(),

@@ -52,6 +52,7 @@ pub async fn get_row(
         let (head, pinned) = (&scope.head.chain_state, scope.pin_state(options.height)?);
         let abi = scope
             .context
+            .source
             .abis
             .load_active_abi(&head.state, contract, pinned.slot)?;
         let table = abi.get_table(&table_name)?;
@@ -115,7 +116,7 @@ pub async fn list_rows(
     let scope = scope.wait_for_state(range.height).await?;
     let read = move |scope: &RequestScope| {
         let pinned = scope.pin_state(range.height)?;
-        let abi = (scope.context.abis).load_active_abi(
+        let abi = (scope.context.source.abis).load_active_abi(
             &scope.head.chain_state.state,
             contract,
             pinned.slot,

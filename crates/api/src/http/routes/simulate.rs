@@ -26,11 +26,11 @@ use utoipa::ToSchema;
 use super::transactions::decode_transaction;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::final_head::FinalHead;
 use crate::http::request_body::RequestBody;
 use crate::http::request_scope::RequestScope;
 use crate::limits::Flow;
 use crate::payload::Payload;
+use crate::queries::final_head::FinalHead;
 use crate::queries::receipts::{FinalEntry, ReceiptDecoder};
 
 /// The CPU time of each attempt. All abandoned attempts together cost little more than the last.
@@ -164,7 +164,7 @@ pub async fn simulate_transaction(
 ) -> ApiResult<Response> {
     drop(head);
     let body = RequestBody::receive(&context, &connection, body).await?;
-    context.get_head().check_caught_up()?;
+    context.source.get_head().check_caught_up()?;
     let summary: RequestSummary = body.parse_json()?;
     let is_signed = summary.transaction.is_some();
     let requester = match summary.transaction {
@@ -183,7 +183,7 @@ pub async fn simulate_transaction(
         let simulate = move || {
             connection.block_for_room()?;
             let request = parse_request(&body, is_signed)?;
-            let head = job_context.get_head();
+            let head = job_context.source.get_head();
             freshness.record_head(&head)?;
             let time = SimulationTime::estimate(&job_context, &head);
             let simulation = match request {
@@ -263,7 +263,7 @@ fn run_simulation(
         is_panic: entry.is_panic,
     });
     Ok(Some(Simulation {
-        receipt: ReceiptDecoder::new(&context.abis, head).decode_receipt(entry),
+        receipt: ReceiptDecoder::new(&context.source.abis, head).decode_receipt(entry),
         suggested_max_cpu_us: simulation.suggested_max_cpu_us,
         warnings: warnings.collect(),
         logs: logs.collect(),
@@ -364,7 +364,12 @@ fn resolve_unsigned_request(
         abi_fingerprint,
     } = request;
     let slot = head.compute_next_slot(time.0);
-    let load_abi = || context.abis.load_active_abi(&head.state, contract, slot);
+    let load_abi = || {
+        context
+            .source
+            .abis
+            .load_active_abi(&head.state, contract, slot)
+    };
     let (has_sender, args) = (sender.is_some(), args.map_or(json!({}), |json| json.0));
     let sender = match sender {
         Some(sender) => sender,

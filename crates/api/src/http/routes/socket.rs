@@ -59,11 +59,11 @@ pub async fn open_socket(
     check_origin(&caller, request.headers())?;
     check_chain_id(context, options.chain_id)?;
     context.check_not_draining()?;
-    context.get_head().check_caught_up()?;
+    context.source.get_head().check_caught_up()?;
     caller.check_availability()?;
     let min_height = options.min_height.unwrap_or(0);
     if let Some(incarnation) = options.incarnation {
-        check_incarnation(&context.get_head(), incarnation, min_height)?;
+        check_incarnation(&context.source.get_head(), incarnation, min_height)?;
     }
     wait_for_head(context, min_height).await?;
 

@@ -19,8 +19,8 @@ use tokio::time::{Instant, sleep_until};
 use utoipa::IntoParams;
 
 use crate::caller::Caller;
+use crate::delivery::Inbox;
 use crate::error::{ApiError, ApiResult};
-use crate::feeds::delivery::Inbox;
 use crate::feeds::subscription::{ResumePosition, Step, Subscription, check_height_range};
 use crate::http::consistency::parse_header;
 use crate::http::extract::Query;
@@ -168,7 +168,14 @@ impl EventStream {
         while !self.has_failed && !self.subscription.has_ended() {
             // No event is ahead of the applied state, so the client's next request finds its effects.
             let delivered_height = self.caller.context.delivery.get_height();
-            let applied_height = self.caller.context.get_head().chain_state.header.height;
+            let applied_height = self
+                .caller
+                .context
+                .source
+                .get_head()
+                .chain_state
+                .header
+                .height;
             let max_height = delivered_height.min(applied_height);
             if !self.subscription.is_within_block() {
                 self.caller.check_availability().ok()?;
@@ -193,7 +200,7 @@ impl EventStream {
                     tokio::select! {
                         biased;
                         () = self.inbox.signal.notified() => {}
-                        () = self.caller.context.wait_for_height(applied_height + 1),
+                        () = self.caller.context.source.wait_for_height(applied_height + 1),
                             if applied_height < delivered_height => {}
                         () = sleep_until(self.status_time) => {}
                         () = self.caller.wait_until_unavailable() => {}
@@ -210,7 +217,10 @@ impl EventStream {
         self.subscription.skip_unmarked_blocks(max_height);
         let (mut event, position) = (Vec::new(), self.subscription.update_resume_position());
         write_event_start(&mut event, "status", position);
-        append_json(&mut event, &self.caller.context.get_head().get_freshness());
+        append_json(
+            &mut event,
+            &self.caller.context.source.get_head().get_freshness(),
+        );
         event.extend_from_slice(b"\n\n");
         event
     }

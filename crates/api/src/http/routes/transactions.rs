@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::caller::Caller;
+use crate::caller::{Caller, WAIT_GRACE_PERIOD};
 use crate::config::MAX_BATCH_SIZE;
 use crate::error::{ApiError, ApiResult};
 use crate::feeds::submission::{
@@ -27,7 +27,6 @@ use crate::feeds::submission::{
 };
 use crate::feeds::transaction_tracker::{RESULT_BYTES, TransactionTracker, create_result};
 use crate::http::consistency::{REFUSAL_HEIGHT, wait_for_head};
-use crate::http::drain::WAIT_GRACE_PERIOD;
 use crate::http::extract::{Path, Query, parse_query};
 use crate::http::request_body::RequestBody;
 use crate::http::request_scope::RequestScope;
@@ -160,7 +159,7 @@ impl<'a> ResultSet<'a> {
         certified_ids: &HashSet<TransactionId>,
         error: &ApiError,
     ) {
-        let state = &self.caller.context.get_head().chain_state;
+        let state = &self.caller.context.source.get_head().chain_state;
         let is_final = |id| certified_ids.contains(id) || state.history.contains(id);
         for (id, indexes) in self.undecided.iter().filter(|(id, _)| is_final(*id)) {
             for index in indexes {
@@ -190,7 +189,7 @@ fn find_latest_certified_height(
     caller: &Caller,
     ids: impl Iterator<Item = TransactionId>,
 ) -> Option<u64> {
-    let applied_height = caller.context.get_head().chain_state.header.height;
+    let applied_height = caller.context.source.get_head().chain_state.header.height;
     ids.filter_map(|id| caller.context.find_certified_height(&id, applied_height))
         .max()
 }
@@ -205,7 +204,7 @@ async fn wait_for_certified_block(
 ) -> ApiResult<()> {
     if let Some(deadline) = deadline {
         tokio::select! {
-            _ = timeout_at(deadline, caller.context.wait_for_height(height)) => {}
+            _ = timeout_at(deadline, caller.context.source.wait_for_height(height)) => {}
             () = caller.wait_until_unavailable() => {}
         }
     }
@@ -254,7 +253,7 @@ pub async fn answer_submission(caller: Caller, uri: Uri, body: RequestBody) -> A
     let deadline = options.compute_deadline()?;
     let (mut results, transactions) = decode_submission(&caller, &body)?;
     let lease = (caller.connection).acquire_lease(Resource::Bytes, results.len() * RESULT_BYTES);
-    let applied_height = caller.context.get_head().chain_state.header.height;
+    let applied_height = caller.context.source.get_head().chain_state.header.height;
     let certified_ids: HashSet<_> = (transactions.iter().map(SignedTransaction::id))
         .filter(|id| {
             caller
@@ -270,7 +269,7 @@ pub async fn answer_submission(caller: Caller, uri: Uri, body: RequestBody) -> A
         Box::pin(wait_for_certified_block(&caller, height, deadline)).await?;
     }
     // The client may have seen any applied block.
-    let height = caller.context.get_head().chain_state.header.height;
+    let height = caller.context.source.get_head().chain_state.header.height;
     let min_heights = MinHeights {
         admission: height,
         refusal: height,

@@ -22,8 +22,8 @@ use tokio_tungstenite::tungstenite::Message;
 use super::channel::{Channel, SessionEnd, SessionResult};
 use crate::caller::Caller;
 use crate::config::MAX_BATCH_SIZE;
+use crate::delivery::Inbox;
 use crate::error::{ApiError, ApiResult};
-use crate::feeds::delivery::Inbox;
 use crate::feeds::submission::{
     MinHeights, admit_transactions, check_submissions_allowed, may_be_decided, record_refusal,
 };
@@ -267,7 +267,7 @@ impl Session {
         let charge = self.caller.charge_requests(transactions.len());
         let allows_lookups = charge.is_ok();
         if let Err(error) = charge.and_then(|()| check_submissions_allowed(&self.caller)) {
-            let head = self.caller.context.get_head();
+            let head = self.caller.context.source.get_head();
             for id in transactions.iter().map(SignedTransaction::id) {
                 let mut result = create_refused_result(Some(id), error.clone());
                 if may_be_decided(&self.caller.context, &head.chain_state, &id) {
@@ -383,7 +383,7 @@ impl Session {
         }
         check_height_range(request.from_height, request.to_height)?;
         let (context, inbox) = (&self.caller.context, self.tracker.inbox.clone());
-        let applied_height = context.get_head().chain_state.header.height;
+        let applied_height = context.source.get_head().chain_state.header.height;
         let latest_height = context.delivery.get_height().max(applied_height);
         Subscription::start(self.caller.clone(), inbox, request, latest_height)
     }
@@ -398,7 +398,7 @@ impl Session {
     /// Fails if the client must move to another node.
     fn queue_changed_status(&mut self) -> SessionResult {
         self.caller.check_availability()?;
-        let head = self.caller.context.get_head();
+        let head = self.caller.context.source.get_head();
         let is_stale = self.caller.allows_stale && head.is_stale();
         match self.reported_status == Some((head.chain_state.epoch.protocol_version, is_stale)) {
             true => Ok(()),
@@ -408,7 +408,7 @@ impl Session {
 
     fn queue_status(&mut self) -> SessionResult {
         let context = &self.caller.context;
-        let (max_height, head) = (context.delivery.get_height(), context.get_head());
+        let (max_height, head) = (context.delivery.get_height(), context.source.get_head());
         let (freshness, now) = (head.get_freshness(), Instant::now());
         if !self.caller.allows_stale && context.delivery.dismisses_sockets() {
             head.check_fresh()?;

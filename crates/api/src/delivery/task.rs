@@ -10,32 +10,36 @@ use tokio::time::timeout;
 
 use super::socket_retention::SocketRetention;
 use super::wake_queue::WakeQueue;
-use super::{Inbox, Interest, MAX_UNAPPLIED_BLOCK_COUNT, Registries, Subscriber};
-use crate::context::Context;
+use super::{Delivery, Inbox, Interest, MAX_UNAPPLIED_BLOCK_COUNT, Registries, Subscriber};
+use crate::limits::ConnectionTable;
 use crate::queries::indexed_block::IndexedBlock;
 use crate::queries::postings::FilterField;
+use crate::queries::state_source::StateSource;
 
 /// Delivers each block when it is certified or applied, whichever comes first. It never returns.
-pub async fn deliver_blocks(context: Arc<Context>) {
-    let delivery = &context.delivery;
+pub async fn deliver_blocks(
+    source: &StateSource,
+    delivery: &Delivery,
+    connections: &ConnectionTable,
+) {
     let (mut applied_height, mut status) = (delivery.get_height(), None);
     // No inbox is woken before it has all of a block's notices, so each socket writes once.
     let mut wakeups = WakeQueue::default();
     let mut retention = SocketRetention::default();
     loop {
-        let head = context.get_head();
+        let head = source.get_head();
         let header = &head.chain_state.header;
         if header.height > applied_height {
             let heights = applied_height + 1..header.height + 1;
-            deliver_applied_blocks(&context, heights, header.slot, &mut wakeups);
+            deliver_applied_blocks(source, delivery, heights, header.slot, &mut wakeups);
             applied_height = header.height;
         }
         while delivery.get_height() < applied_height + MAX_UNAPPLIED_BLOCK_COUNT
-            && let Some(block) = take_certified_block(&context)
+            && let Some(block) = take_certified_block(source, delivery)
         {
-            deliver_block(&context, &block, false, &mut wakeups);
+            deliver_block(source, delivery, &block, false, &mut wakeups);
         }
-        let retention_time = retention.compute_remaining_time(&context, &head);
+        let retention_time = retention.compute_remaining_time(source, &head, delivery.get_height());
         let (health, dismisses_sockets) = (head.get_health(), retention_time.is_zero());
         (delivery.dismisses_sockets).store(dismisses_sockets, Ordering::Release);
         let new_status = (
@@ -45,7 +49,7 @@ pub async fn deliver_blocks(context: Arc<Context>) {
             head.chain_state.epoch.protocol_version,
         );
         if status.replace(new_status) != Some(new_status) {
-            context.connections.notify_status_change();
+            connections.notify_status_change();
         }
         let staleness_time = match health.is_stale {
             false => Some(head.max_age.saturating_sub(health.age)),
@@ -61,18 +65,19 @@ pub async fn deliver_blocks(context: Arc<Context>) {
 }
 
 fn deliver_applied_blocks(
-    context: &Context,
+    source: &StateSource,
+    delivery: &Delivery,
     heights: Range<u64>,
     slot: u64,
     wakeups: &mut WakeQueue,
 ) {
     let blocks: Option<Vec<_>> = (heights.clone())
-        .map(|height| context.recent_blocks.get_block(height))
+        .map(|height| source.recent_blocks.get_block(height))
         .collect();
     for block in blocks.iter().flatten() {
-        deliver_block(context, block, true, wakeups);
+        deliver_block(source, delivery, block, true, wakeups);
     }
-    let (delivery, has_gap) = (&context.delivery, blocks.is_none());
+    let has_gap = blocks.is_none();
     let registries = delivery.registries.lock();
     // After a snapshot, or when blocks have left the cache, everyone searches for themselves.
     if has_gap {
@@ -88,17 +93,17 @@ fn deliver_applied_blocks(
 
 /// Returns the block after the delivered height, if it is certified. A block with a deployment is
 /// delivered only once it is applied, because later receipts need its ABI.
-fn take_certified_block(context: &Context) -> Option<Arc<IndexedBlock>> {
-    let (delivery, height) = (&context.delivery, context.delivery.get_height() + 1);
+fn take_certified_block(source: &StateSource, delivery: &Delivery) -> Option<Arc<IndexedBlock>> {
+    let height = delivery.get_height() + 1;
     let block = {
         let mut blocks = delivery.certified_blocks.lock();
         blocks.retain(|queued_height, _| *queued_height >= height);
         blocks.remove(&height)?
     };
     // The relay verifies only the certificate, and a recovery can have abandoned this node's branch.
-    let head = context.get_head();
+    let head = source.get_head();
     if head.get_health().has_diverged
-        || context.find_block_reference(&head, height - 1)?.id != block.header.parent_id
+        || source.find_block_reference(&head, height - 1)?.id != block.header.parent_id
         || list_system_actions(&block).any(|action| action.as_str() == "deploy")
     {
         return None;
@@ -106,7 +111,7 @@ fn take_certified_block(context: &Context) -> Option<Arc<IndexedBlock>> {
     if list_system_actions(&block).next().is_some() {
         (delivery.system_call_height).store(height, Ordering::Release);
     }
-    Some(context.recent_blocks.insert_block(&block))
+    Some(source.recent_blocks.insert_block(&block))
 }
 
 fn list_system_actions(block: &Block) -> impl Iterator<Item = Name> {
@@ -116,21 +121,22 @@ fn list_system_actions(block: &Block) -> impl Iterator<Item = Name> {
 }
 
 fn deliver_block(
-    context: &Context,
+    source: &StateSource,
+    delivery: &Delivery,
     block: &IndexedBlock,
     is_applied: bool,
     wakeups: &mut WakeQueue,
 ) {
-    let (delivery, height) = (&context.delivery, block.block.header.height);
+    let height = block.block.header.height;
     let is_new = height > delivery.get_height();
     if is_new {
         // Indexing can take milliseconds, so it is done before the lock. A failure recurs below.
         let counts = delivery.registries.lock().subscriber_counts;
-        list_subscribed_fields(counts).for_each(|field| drop(block.get_postings(context, field)));
+        list_subscribed_fields(counts).for_each(|field| drop(source.get_postings(block, field)));
     }
     let registries = delivery.registries.lock();
     if is_new {
-        registries.mark_subscribers(context, block, wakeups);
+        registries.mark_subscribers(source, block, wakeups);
         delivery.height.store(height, Ordering::Release);
         (delivery.watcher_count).store(registries.watchers.get_key_count(), Ordering::Relaxed);
     }
@@ -153,14 +159,19 @@ fn list_subscribed_fields(
 }
 
 impl Registries {
-    fn mark_subscribers(&self, context: &Context, block: &IndexedBlock, wakeups: &mut WakeQueue) {
+    fn mark_subscribers(
+        &self,
+        source: &StateSource,
+        block: &IndexedBlock,
+        wakeups: &mut WakeQueue,
+    ) {
         let height = block.block.header.height;
         let heights = height..height + 1;
         let mark_members = |interest: Interest, wakeups: &mut WakeQueue| {
             mark_heights(self.subscribers.get_members(&interest), &heights, wakeups);
         };
         for field in list_subscribed_fields(self.subscriber_counts) {
-            match block.get_postings(context, field) {
+            match source.get_postings(block, field) {
                 Ok(postings) => {
                     (postings.iter_keys()).for_each(|key| mark_members(Interest::Key(key), wakeups))
                 }

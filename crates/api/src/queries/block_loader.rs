@@ -8,10 +8,7 @@ use ahash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use crate::caller::Caller;
-use crate::context::Context;
 use crate::error::ApiResult;
-use crate::http::routes::load_block;
 use crate::queries::indexed_block::IndexedBlock;
 use crate::queries::postings::FilterField;
 
@@ -23,23 +20,17 @@ type LoadKey = (u64, Option<FilterField>);
 pub struct BlockLoader(Mutex<HashMap<LoadKey, Weak<Load>>>);
 
 impl BlockLoader {
-    /// Returns the applied block at `height`, indexed by `field`.
-    pub async fn load_indexed_block(
+    /// Returns the block at `height`, indexed by `field`, from `load` or from a concurrent call's.
+    pub async fn share_load<F: Future<Output = ApiResult<Arc<IndexedBlock>>>>(
         &self,
-        caller: &Caller,
         height: u64,
         field: Option<FilterField>,
+        load: impl FnOnce() -> F,
     ) -> ApiResult<Arc<IndexedBlock>> {
-        let read = move |Caller { context, .. }: &Caller| {
-            let block = load_delivered_block(context, height)?;
-            if let Some(field) = field {
-                block.get_postings(context, field)?;
-            }
-            Ok(block)
-        };
-        let load = self.join_load((height, field));
-        let result = load.get_or_init(|| caller.run_subscription_read(Some(height), read));
-        result.await.clone()
+        self.join_load((height, field))
+            .get_or_init(load)
+            .await
+            .clone()
     }
 
     fn join_load(&self, key: LoadKey) -> Arc<Load> {
@@ -53,13 +44,5 @@ impl BlockLoader {
         let load = Arc::default();
         loads.insert(key, Arc::downgrade(&load));
         load
-    }
-}
-
-/// Like [`load_block`], but also returns a cached block that is certified and not applied yet.
-pub fn load_delivered_block(context: &Context, height: u64) -> ApiResult<Arc<IndexedBlock>> {
-    match context.get_cached_block(height) {
-        Some(block) => Ok(block),
-        None => load_block(context, &context.get_head(), height),
     }
 }

@@ -114,9 +114,9 @@ fn search_ids(
     reads_archive: bool,
 ) -> ApiResult<LookupOutput> {
     connection.block_for_room()?;
-    let head = context.get_head();
+    let head = context.source.get_head();
     let state = &head.chain_state;
-    let mut decoder = ReceiptDecoder::new(&context.abis, state);
+    let mut decoder = ReceiptDecoder::new(&context.source.abis, state);
     let (mut decisions, mut archived_ids) = (Vec::new(), Vec::new());
     let (mut failure_duration, mut outage) = (Duration::ZERO, None);
     for id in ids {
@@ -155,7 +155,7 @@ fn search_history(
     reads_archive: bool,
     decoder: &mut ReceiptDecoder<'_>,
 ) -> ApiResult<Option<Decision>> {
-    let history = context.select_history(reads_archive);
+    let history = context.source.select_history(reads_archive);
     if let Some(stored) = history.find_transaction(&id)? {
         return Ok(Some(create_final_decision(
             (&stored).into(),
@@ -171,7 +171,7 @@ fn search_history(
     if !reads_archive && context.services.history.searches_archive(id.expiry_slot()) {
         return Ok(None);
     }
-    let first_height = context.get_first_height()?;
+    let first_height = context.source.get_first_height()?;
     Err(ApiError::history_unavailable(
         "the transaction's lifetime",
         first_height,

@@ -31,7 +31,7 @@ pub struct FinalHead {
 impl FinalHead {
     pub fn get_health(&self) -> NodeHealth {
         let age = (self.read_boot_time)().saturating_sub(self.due_time);
-        NodeHealth::compute(&self.report, age, self.max_age)
+        NodeHealth::compute(self.report.phase, age, self.max_age)
     }
 
     pub fn get_freshness(&self) -> Freshness {

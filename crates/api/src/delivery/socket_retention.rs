@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use meterchain_types::SLOT_DURATION_US;
 
-use crate::context::Context;
-use crate::final_head::FinalHead;
+use crate::queries::final_head::FinalHead;
+use crate::queries::state_source::StateSource;
 
 /// How long a node that lags may be without a certified block above its state.
 const LAG_GRACE_PERIOD: Duration = Duration::from_secs(1);
@@ -20,12 +20,17 @@ pub struct SocketRetention {
 
 impl SocketRetention {
     /// Returns how long the sockets stay open if no further block arrives.
-    pub fn compute_remaining_time(&mut self, context: &Context, head: &FinalHead) -> Duration {
+    pub fn compute_remaining_time(
+        &mut self,
+        source: &StateSource,
+        head: &FinalHead,
+        delivered_height: u64,
+    ) -> Duration {
         let health = head.get_health();
         if !health.can_serve_sockets {
             return Duration::ZERO;
         }
-        let delivered = context.find_block_reference(head, context.delivery.get_height());
+        let delivered = source.find_block_reference(head, delivered_height);
         let slot_count = delivered.map_or(0, |block| {
             block.slot.saturating_sub(head.chain_state.header.slot)
         });

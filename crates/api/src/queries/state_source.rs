@@ -1,0 +1,233 @@
+//! The final blocks and the state that every answer comes from. It knows no client.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meterchain_chain::ChainState;
+use meterchain_models::BlockReference;
+use meterchain_storage::HistoryStore;
+use meterchain_types::{FinalBlock, LocalFault, Name};
+use parking_lot::Mutex;
+use serde_json::json;
+use tokio::sync::watch;
+
+use crate::error::{ApiError, ApiResult};
+use crate::health::{ArrivalEstimator, BootTime, SyncPhase, SyncReport};
+use crate::queries::abi_cache::AbiCache;
+use crate::queries::block_cache::BlockCache;
+use crate::queries::final_head::FinalHead;
+use crate::queries::indexed_block::IndexedBlock;
+use crate::queries::postings::{FilterField, Postings, PostingsCache};
+use crate::queries::topic_coverage::{TopicCoverage, TopicCoverageCache};
+
+/// About 130,000 transactions, which covers resends after 3 s at 40,000 a second. Without subscribers
+/// they take half of this.
+const MAX_RECENT_BLOCK_BYTES: usize = 144 << 20;
+const MAX_STORED_BLOCK_BYTES: usize = 48 << 20;
+
+pub struct StateSource {
+    pub history: HistoryStore,
+    head: watch::Sender<Arc<FinalHead>>,
+    arrivals: Mutex<ArrivalEstimator>,
+    /// The latest final blocks, including certified ones that are not applied yet.
+    pub recent_blocks: BlockCache,
+    /// Blocks that were read from the history.
+    stored_blocks: BlockCache,
+    pub postings: PostingsCache,
+    pub abis: AbiCache,
+    topic_coverage: TopicCoverageCache,
+}
+
+impl StateSource {
+    pub fn new(
+        history: HistoryStore,
+        chain_state: ChainState,
+        max_age: Duration,
+        read_boot_time: Arc<dyn Fn() -> BootTime + Send + Sync>,
+    ) -> Self {
+        Self {
+            head: watch::Sender::new(Arc::new(FinalHead {
+                chain_state,
+                lineage: history.get_lineage(),
+                report: SyncPhase::Starting.into(),
+                generation: 0,
+                due_time: read_boot_time(),
+                read_boot_time,
+                max_age,
+            })),
+            arrivals: Mutex::default(),
+            recent_blocks: BlockCache::new(MAX_RECENT_BLOCK_BYTES),
+            stored_blocks: BlockCache::new(MAX_STORED_BLOCK_BYTES),
+            postings: PostingsCache::default(),
+            abis: AbiCache::default(),
+            topic_coverage: TopicCoverageCache::default(),
+            history,
+        }
+    }
+
+    pub fn publish_final(&self, block: &FinalBlock, chain_state: &ChainState) {
+        let is_child = block.block.header.parent_id == self.get_head().chain_state.header.id();
+        if !is_child {
+            self.recent_blocks.clear_blocks();
+            self.stored_blocks.clear_blocks();
+            self.postings.clear_postings();
+            self.abis.clear_slots();
+        }
+        // Whoever sees the new head then finds its block.
+        self.recent_blocks.insert_block(&block.block);
+        let lineage = self.history.get_lineage();
+        self.update_head(|head| {
+            head.lineage = lineage;
+            let (slot, now) = (chain_state.header.slot, (head.read_boot_time)());
+            head.due_time = self.arrivals.lock().estimate_due_time(slot, now);
+            head.generation += u64::from(!is_child);
+            head.chain_state = chain_state.clone();
+        });
+    }
+
+    /// Returns whether the head has changed.
+    pub fn publish_sync_report(&self, report: SyncReport) -> bool {
+        self.arrivals.lock().max_delay = report.max_delay;
+        let previous_phase = self.get_head().report.phase;
+        // Most reports change only `max_delay`, which must not wake the waiting requests.
+        if previous_phase == report.phase {
+            return false;
+        }
+        self.update_head(|head| {
+            if report.phase.has_caught_up() && !previous_phase.has_caught_up() {
+                head.due_time = (self.arrivals.lock()).assume_max_delay((head.read_boot_time)());
+            }
+            head.report = report;
+        });
+        true
+    }
+
+    fn update_head(&self, update: impl FnOnce(&mut FinalHead)) {
+        // Freeing a state can take milliseconds, so the previous head outlives the channel's lock.
+        let _previous_head = self.get_head();
+        self.head.send_modify(|head| update(Arc::make_mut(head)));
+    }
+
+    pub fn get_head(&self) -> Arc<FinalHead> {
+        self.head.borrow().clone()
+    }
+
+    /// Returns once the head is at `height` or above.
+    pub async fn wait_for_height(&self, height: u64) {
+        (self.wait_until_head(|head| head.chain_state.header.height >= height)).await;
+    }
+
+    pub async fn wait_until_head(&self, condition: impl Fn(&FinalHead) -> bool) {
+        // `self` owns the sender, so the channel cannot close.
+        let _ = self.head.subscribe().wait_for(|head| condition(head)).await;
+    }
+
+    pub fn get_cached_block(&self, height: u64) -> Option<Arc<IndexedBlock>> {
+        (self.recent_blocks.get_block(height)).or_else(|| self.stored_blocks.get_block(height))
+    }
+
+    /// Returns the block at `height` if it is that of `head` or is cached.
+    pub fn find_block_reference(&self, head: &FinalHead, height: u64) -> Option<BlockReference> {
+        match head.chain_state.header.height == height {
+            true => Some((&*head.chain_state.header).into()),
+            false => Some((&*self.get_cached_block(height)?.block.header).into()),
+        }
+    }
+
+    pub fn select_history(&self, reads_archive: bool) -> HistoryStore {
+        match reads_archive {
+            true => self.history.clone(),
+            false => self.history.without_archive(),
+        }
+    }
+
+    pub fn is_archived(&self, height: u64) -> bool {
+        self.history.is_only_in_archive(height)
+    }
+
+    /// Returns the height of the oldest stored block.
+    pub fn get_first_height(&self) -> Result<u64, LocalFault> {
+        Ok(self.history.get_first_height()?.unwrap_or(0))
+    }
+
+    /// Returns the block at `height` from memory, or else from the history.
+    pub fn load_block(&self, head: &FinalHead, height: u64) -> ApiResult<Arc<IndexedBlock>> {
+        self.read_at_height(head, height, |history, height| {
+            if let Some(block) = self.get_cached_block(height) {
+                return Ok(Some(block));
+            }
+            let block = history.read_block(height)?;
+            Ok(block.map(|block| self.stored_blocks.insert_block(&block.block)))
+        })
+    }
+
+    /// Like [`Self::load_block`], but also returns a cached block that is certified and not applied yet.
+    pub fn load_delivered_block(&self, height: u64) -> ApiResult<Arc<IndexedBlock>> {
+        match self.get_cached_block(height) {
+            Some(block) => Ok(block),
+            None => self.load_block(&self.get_head(), height),
+        }
+    }
+
+    /// Returns what `read` finds at `height`, or the error that says why the history lacks it.
+    pub fn read_at_height<T>(
+        &self,
+        head: &FinalHead,
+        height: u64,
+        read: impl FnOnce(&HistoryStore, u64) -> Result<Option<T>, LocalFault>,
+    ) -> ApiResult<T> {
+        let final_height = head.chain_state.header.height;
+        if height > final_height {
+            let error = ApiError::not_found(format!(
+                "height {height} exceeds the final height {final_height}"
+            ));
+            return Err(error
+                .with_details(json!({ "final_height": final_height }))
+                .into_retryable());
+        }
+        let history = &self.history;
+        let describe_gap = |fault| match (history.find_archive_gap(height), &fault) {
+            (gap, &LocalFault::LostBlocks { next_height }) => {
+                ApiError::from(fault).with_details(json!({
+                    "first_height": next_height,
+                    "from_height": gap.map_or(height, |gap| gap.start),
+                    "to_height": next_height - 1,
+                }))
+            }
+            (Some(gap), _) => ApiError::from(fault)
+                .with_details(json!({ "from_height": gap.start, "to_height": gap.end - 1 })),
+            (None, _) => ApiError::from(fault),
+        };
+        match read(history, height).map_err(describe_gap)? {
+            Some(value) => Ok(value),
+            None => Err(ApiError::history_unavailable(
+                &format!("height {height}"),
+                self.get_first_height()?,
+            )),
+        }
+    }
+
+    /// Returns the index of `block` by `field`, which is built at its first use.
+    pub fn get_postings<'a>(
+        &self,
+        block: &'a IndexedBlock,
+        field: FilterField,
+    ) -> Result<&'a Postings, LocalFault> {
+        block.get_or_build_postings(field, || {
+            let state = &self.get_head().chain_state;
+            let postings = Arc::new(Postings::build(&self.abis, state, &block.block, field)?);
+            (self.postings).insert_postings(block.block.header.height, postings.clone());
+            Ok(postings)
+        })
+    }
+
+    /// It reads `state`, and so needs a read thread.
+    pub fn load_topic_coverage(
+        &self,
+        state: &ChainState,
+        contract: Option<Name>,
+        event: Option<Name>,
+    ) -> Result<TopicCoverage, LocalFault> {
+        TopicCoverage::load(&self.topic_coverage, &self.abis, state, contract, event)
+    }
+}
