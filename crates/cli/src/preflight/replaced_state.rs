@@ -152,7 +152,7 @@ impl<'a> BaseReader<'a> {
 }
 
 /// Returns the account that `call` changes and its action, unless it has a base already.
-fn decode_account_change(call: &Call) -> Option<(Name, SystemAction)> {
+pub fn decode_account_change(call: &Call) -> Option<(Name, SystemAction)> {
     let request = (call.contract == Name::SYSTEM)
         .then(|| SystemRequest::decode(&call.action, &call.args).ok())?
         .filter(|request| request.base.is_none())?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, stream};
 use meterchain_abi::{Abi, ExactJson};
 use meterchain_client::{DEFAULT_LIFETIME_SLOTS, encode_transaction};
@@ -19,7 +19,7 @@ use serde_json::{Value, json};
 use super::json_lines::{LineReader, LineWriter};
 use crate::options::{KeyOptions, Network, NetworkOptions};
 use crate::output::Output;
-use crate::preflight::replaced_state::{BaseReader, attach_account_base};
+use crate::preflight::replaced_state::{BaseReader, attach_account_base, decode_account_change};
 use crate::preflight::{Overrides, check_call, check_new_points};
 use crate::submit::Call;
 
@@ -55,6 +55,8 @@ struct SignRequest {
     max_cpu_us: Quantity,
     expiry_slot: Option<Quantity>,
     sponsor: Option<Name>,
+    /// The salt, which lines share so that at most one of them runs.
+    idempotency_key: Option<Quantity>,
 }
 
 #[derive(Serialize)]
@@ -117,6 +119,7 @@ struct EncodedRequest {
     needs_base: bool,
     max_cpu_us: u64,
     expiry_slot: Option<u64>,
+    idempotency_key: Option<u64>,
 }
 
 struct RequestEncoder {
@@ -166,9 +169,10 @@ impl RequestEncoder {
         let default_slot = network.client.get_current_slot() + DEFAULT_LIFETIME_SLOTS;
         let bodies = requests.into_iter().map(|request| {
             let expiry_slot = request.expiry_slot.unwrap_or(default_slot);
-            request
-                .call
-                .to_transaction(&network.client, request.max_cpu_us, expiry_slot)
+            let mut body =
+                (request.call).to_transaction(&network.client, request.max_cpu_us, expiry_slot);
+            body.salt = request.idempotency_key.unwrap_or(body.salt);
+            body
         });
         (bodies.collect(), result)
     }
@@ -186,6 +190,7 @@ impl RequestEncoder {
             max_cpu_us,
             expiry_slot,
             sponsor,
+            idempotency_key,
         } = request?;
         let is_checked = args_hex.is_none();
         let (args, abi_fingerprint) = match (args, args_hex) {
@@ -207,6 +212,20 @@ impl RequestEncoder {
                 incarnation: None,
             },
         };
+        if idempotency_key.is_some() {
+            let expiry_slot = (expiry_slot.as_ref()).context(
+                "idempotency_key needs an expiry_slot, which all copies of the call share",
+            )?;
+            let body = call.to_transaction(&self.network.client, max_cpu_us.0, expiry_slot.0);
+            ensure!(
+                body.options.incarnation.is_some(),
+                "idempotency_key needs a node of a chain at protocol version 5 or later"
+            );
+            ensure!(
+                !(is_checked && decode_account_change(&call).is_some()),
+                "idempotency_key needs an observed_slot in args, which all copies of the change share"
+            );
+        }
         let needs_base = match call.decode_system_action().filter(|_| is_checked) {
             Some(SystemAction::Deploy { .. }) => {
                 call = attach_account_base(&self.network, call).await?;
@@ -221,6 +240,7 @@ impl RequestEncoder {
             needs_base,
             max_cpu_us: max_cpu_us.0,
             expiry_slot: expiry_slot.map(|slot| slot.0),
+            idempotency_key: idempotency_key.map(|key| key.0),
         })
     }
 

@@ -91,3 +91,32 @@ fn a_line_is_signed_before_the_input_ends_and_can_be_sent_and_looked_up() {
         .expect_failure("did not execute");
     assert_eq!(completion.parse_json()["error"]["code"], "unknown_account");
 }
+
+#[test]
+fn copies_with_one_idempotency_key_run_once_at_any_node() {
+    let devnet = TestDevnet::start("--producers 4 --followers 1 --accounts 1");
+    devnet.run_json("account sponsor arcade --player-allowance-us 1000000 --devnet net");
+    let mut request = create_request("player0", "roll", json!({}));
+    request["idempotency_key"] = json!(u64::MAX.to_string());
+    (devnet.run_with_input("tx sign --devnet net", &request.to_string()))
+        .expect_failure("needs an expiry_slot");
+    let slot = devnet.get_json("p0", "/v1/status")["final_slot"].as_u64();
+    request["expiry_slot"] = json!(slot.unwrap() + 500);
+    let mut requests = vec![request; 3];
+    requests[1]["max_cpu_us"] = json!(4_321);
+    requests[2]["sponsor"] = json!("arcade");
+    let copies = devnet.sign_requests(&requests);
+    let pairs = || ["p0", "p2", "f0"].into_iter().zip(copies.chunks(1));
+    for (node, copy) in pairs() {
+        assert_ne!(devnet.submit_signed(node, copy, "")[0]["status"], "refused");
+    }
+    let receipts =
+        Vec::from_iter(pairs().map(|(node, copy)| {
+            devnet.submit_signed(node, copy, "?wait=final")[0]["receipt"].take()
+        }));
+    assert_eq!(
+        (&receipts[0]["id"], &receipts[0]["outcome"]),
+        (&copies[0]["id"], &json!("executed"))
+    );
+    assert_eq!(receipts, vec![receipts[0].clone(); 3]);
+}
