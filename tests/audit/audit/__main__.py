@@ -57,6 +57,11 @@ def parse_arguments() -> argparse.Namespace:
     recover = commands.add_parser(
         "recover", parents=[local], help="resume a devnet below its archive, record and check"
     )
+    recover.add_argument(
+        "--clock-step",
+        action="store_true",
+        help="step all clocks an hour ahead first, and let two nodes miss the recovery",
+    )
     recover.set_defaults(record_devnet=record_recovery)
 
     outage = commands.add_parser(
@@ -125,7 +130,7 @@ def record_recovery(arguments: argparse.Namespace, options: RecordingOptions) ->
     start_archived_devnet(options.devnet_directory, arguments.accounts)
     devnet = Devnet(options.devnet_directory, options.output_directory / FAULTS_FILE)
     abandoned_path = options.output_directory / ABANDONED_BLOCKS_FILE
-    options.earlier_ids = resume_below_archive(devnet, abandoned_path)
+    options.earlier_ids = resume_below_archive(devnet, abandoned_path, arguments.clock_step)
     record_session(options, lambda: inject_archive_faults(devnet, options.seed))
 
 

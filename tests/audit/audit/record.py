@@ -18,6 +18,7 @@ END_STATE_FILE = "end-state.json"
 REPORT_FILE = "report.json"
 
 BLOCKS_FILE_HEADER = b"meterchain/blocks/v1\n"
+RESUMED_BLOCKS_FILE_HEADER = b"meterchain/blocks/v2\n"
 # The action of the recorder's own contract. It returns the last 8 bytes of its module.
 PROBE_ACTION = "get_version"
 # The actions and events of recorder/contracts.

@@ -24,7 +24,7 @@ Staying outside the mesh after a seed's refusal [was undone](refusing-seed-halts
 **Cost.** Producers without a shared network key no longer exchange votes, so replacing it in one step on running producers halts
 the chain until a quorum has the new one. Each received message and each sent batch takes one SHA-256 digest for each key. The
 proof depends on the framing of the pinned `commonware-p2p`. [Before version 4](../../limits/earlier-protocol-versions.md), a recovery
-that involves release 0.3.0 still has to [move the consensus ports](../../../../docs/operations/backup.md#exclude-a-machine-that-you-cannot-reach).
+that involves release 0.3.0 still has to [move the consensus ports](../../../../docs/operations/backup.md#a-machine-that-missed-the-recovery).
 A recovery that skips the documented change of the key is not protected. A tester started two missed producers of seven with an
 unchanged key: each took the other as confirmation of its branch, and the five others stopped (4 of 4 runs, as with 0.3.0).
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from audit.record import BLOCKS_FILE_HEADER
+from audit.record import BLOCKS_FILE_HEADER, RESUMED_BLOCKS_FILE_HEADER
 
 ERROR_CODES = (
     "allowance_exceeded", "arithmetic_overflow", "cpu_exceeded", "reservation_exceeded",
@@ -435,7 +435,10 @@ def decode_final_block(data: bytes) -> Block:
 
 def read_block_file(path: Path) -> Iterator[Block]:
     with path.open("rb") as file:
-        if file.readline() != BLOCKS_FILE_HEADER:
+        first_line = file.readline()
+        if first_line == RESUMED_BLOCKS_FILE_HEADER:
+            file.read(Reader(file.read(8)).read_integer())  # the signed lineage
+        elif first_line != BLOCKS_FILE_HEADER:
             raise FormatError(f"{path} does not start with {BLOCKS_FILE_HEADER!r}")
         while length := Reader(file.read(8)).read_integer():
             yield decode_final_block(file.read(length))

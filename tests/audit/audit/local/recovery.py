@@ -17,6 +17,9 @@ ARCHIVED_PACK_COUNT = 3
 BACKFILLED_BLOCK_COUNT = 400
 BACKUP_HEIGHT = 180
 WRITERS = ("p0", "p1")
+CLOCK_STEP_MS = 3_600_000
+# After a clock step, a writer and a follower miss the recovery.
+FORGOTTEN_NODES = ["p1", "f1"]
 
 
 def backfill_devnet(directory: Path, account_count: int, block_count: int) -> None:
@@ -51,19 +54,56 @@ def start_archived_devnet(directory: Path, account_count: int) -> None:
         raise AuditError(f"{archive_directory} did not get {ARCHIVED_PACK_COUNT} packs")
 
 
-def resume_below_archive(devnet: Devnet, abandoned_path: Path) -> list[str]:
+def step_clocks(devnet: Devnet) -> None:
+    """Gives the next blocks later slots than a chain that is resumed with correct clocks gets."""
+    devnet.run_verb("skew", devnet.nodes.names, f"--offset-ms={CLOCK_STEP_MS}")
+    min_slot = (time.time() * 1000 + CLOCK_STEP_MS) / 500
+
+    def has_stepped(node: str) -> bool:
+        status = devnet.nodes.fetch_status(node)
+        return bool(status and status["final_slot"] >= min_slot)
+
+    if not wait_until(lambda: all(map(has_stepped, devnet.nodes.names))):
+        raise AuditError(f"block time did not reach slot {min_slot:.0f}")
+
+
+def replace_forgotten_disks(devnet: Devnet) -> None:
+    """Waits until the forgotten nodes have learned of the recovery, and then empties them."""
+
+    def is_abandoned(node: str) -> bool:
+        status = devnet.nodes.fetch_status(node)
+        return bool(status and status["has_diverged"] and not status["ready"])
+
+    if not wait_until(lambda: all(map(is_abandoned, FORGOTTEN_NODES))):
+        raise AuditError(f"{FORGOTTEN_NODES} did not give up the abandoned branch")
+    devnet.run_verb("kill", FORGOTTEN_NODES)
+    for node in FORGOTTEN_NODES:
+        devnet.wipe_disk(node)
+    devnet.run_verb("start", FORGOTTEN_NODES)
+
+
+def resume_below_archive(devnet: Devnet, abandoned_path: Path, has_clock_step: bool) -> list[str]:
     """Abandons the chain's end, saved in `abandoned_path`. Returns all transaction ids so far."""
+    forgotten_nodes = FORGOTTEN_NODES if has_clock_step else []
+    if has_clock_step:
+        step_clocks(devnet)
     backup_path = devnet.directory.with_name("backup.blocks")
     devnet.run_command("blocks", "export", "--output", backup_path, "--to-height", BACKUP_HEIGHT)
     height = max(block.header.height for block in read_block_file(backup_path))
     download_blocks(devnet.nodes, WRITERS[0], abandoned_path, height + 1)
     devnet.run_verb("kill", devnet.nodes.names)
+    if has_clock_step:
+        devnet.run_verb("skew", devnet.nodes.names, "--offset-ms=0")
     for node in devnet.nodes.names:
-        devnet.wipe_disk(node)
-    for node in sorted(devnet.producers, key=lambda node: node not in WRITERS):
+        if node not in forgotten_nodes:
+            devnet.wipe_disk(node)
+    producers = [node for node in devnet.producers if node not in forgotten_nodes]
+    for node in sorted(producers, key=lambda node: node not in WRITERS):
         devnet.run_offline_command(node, "blocks", "import", backup_path)
         devnet.run_offline_command(node, "chain", "resume", "--height", height)
     devnet.run_verb("start", devnet.nodes.names)
+    if has_clock_step:
+        replace_forgotten_disks(devnet)
     blocks = [*read_block_file(backup_path), *read_block_file(abandoned_path)]
     return [transaction.id for block in blocks for transaction, _ in block.entries]
 
