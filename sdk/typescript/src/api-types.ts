@@ -251,6 +251,11 @@ export interface components {
       is_cancelled: boolean;
       /** @description Whether the call has neither succeeded nor been cancelled. */
       is_owed: boolean;
+      /**
+       * @description What `retry_call` needs after the id. Present if the state holds only a digest of the owed
+       *     call, and this node has its block.
+       */
+      proof?: components["schemas"]["Hex"];
       receipt: components["schemas"]["CallReceipt"] | null;
       /** @description That transaction's sender. */
       sender: components["schemas"]["Name"];
@@ -683,6 +688,11 @@ export interface components {
        */
       height: number;
       next_cursor: components["schemas"]["CallId"] | null;
+      /**
+       * @description Further owed calls, of which the state holds only a digest, and whose blocks this node has
+       *     archived or pruned.
+       */
+      undescribed_ids?: components["schemas"]["CallId"][];
     };
     /** @description The limits and rates that the operator can change between epochs. */
     Parameters: {

@@ -47,6 +47,8 @@ export class Submission {
   #isFirstAttempt: boolean;
   #lastError: MeterchainError | undefined;
   #wasAdmitted = false;
+  /** Whether an attempt has ended without a refusal, so that its copy may be in a mempool. */
+  #mayBeAdmitted = false;
   #options: SubmissionOptions;
   readonly #prunedNodes = new ExhaustedNodes();
 
@@ -70,6 +72,7 @@ export class Submission {
   ): void {
     const wasFirstAttempt = this.#isFirstAttempt;
     this.#endAttempt();
+    this.#mayBeAdmitted ||= !(body && "status" in body && body.status === "refused");
     if (body instanceof ApiError || (body && "error" in body)) {
       const error = body instanceof ApiError ? body : new ApiError(body.error);
       const isRefusal = "status" in body && body.status === "refused" && !freshnessError;
@@ -111,6 +114,7 @@ export class Submission {
   /** Records an attempt without an answer. */
   recordError(error: MeterchainError): void {
     this.#endAttempt();
+    this.#mayBeAdmitted = true;
     this.#lastError = error;
   }
 
@@ -129,7 +133,7 @@ export class Submission {
   #isSafeToRetry(refusal: ApiError): boolean {
     const { retriesWithKey = false, isReplaceable } = this.#options;
     // A retry would have the same expiry.
-    if (!retriesWithKey || this.#wasAdmitted || refusal.code === "expiry_too_far") return false;
+    if (!retriesWithKey || this.#mayBeAdmitted || refusal.code === "expiry_too_far") return false;
     if (findIncarnation(this.transaction) === undefined) return false;
     return (isReplaceable?.(refusal) ?? false) || this.#isReportable(refusal);
   }

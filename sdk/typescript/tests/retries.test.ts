@@ -101,12 +101,15 @@ test("of two concurrent calls, only one is the retry", async () => {
   expect([node.submissions.length, countIdentities(node)]).toEqual([3, 2]);
 });
 
-test("a refusal is not reported after a node has admitted a copy", async () => {
-  const node = new ScriptedNode({ protocolVersion: 5 });
-  const results = [{ status: "pending" }, REFUSED, EXECUTED];
-  node.onSubmission = () => (node.result = results.shift() ?? EXECUTED);
-  expect(await getOutcome((await connectTab(node)).sendAction())).toEqual(EXECUTED.receipt);
-});
+test.each([{ status: "pending" }, createError("overloaded", true)])(
+  "a refusal is not reported after the answer %j",
+  async (answer) => {
+    const node = new ScriptedNode({ protocolVersion: 5 });
+    const results = [answer, REFUSED, EXECUTED];
+    node.onSubmission = () => (node.result = results.shift() ?? EXECUTED);
+    expect(await getOutcome((await connectTab(node)).sendAction())).toEqual(EXECUTED.receipt);
+  },
+);
 
 test("a refusal that cannot be stored is not reported before the expiry", async () => {
   const { submitTransaction } = await connectTab(createNode().node, { storage: Object.freeze({}) });

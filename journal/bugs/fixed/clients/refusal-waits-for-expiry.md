@@ -26,6 +26,9 @@ outcome, and if it is undecided signs with the same salt, expiry and arguments. 
 tab report a refusal: the first tab may have replaced the transaction under the same id and removed its record, and the second tab's
 retry would then pay again. So a tab that only resends another's transaction reports only the refusal that the record holds.
 
+**Wrong guess.** I first reported a refusal also after an attempt without an answer, since the retry is safe. `failover.test.ts` then
+showed `allowance_exceeded` for a call that had executed at the first node. Only refusals may precede a reported one.
+
 **Limit.** `expiry_too_far` still waits, because a retry would have the same expiry.
 
 **Test.** `sdk/typescript/tests/retries.test.ts`, and "a refusal over HTTP is reported at once…" in `client.test.ts`.
