@@ -33,7 +33,8 @@ The pool keeps running the first valid copy. If that one ends as `rejected`, the
 then has a final receipt, starts a new call.
 
 **Cost.** Format 3 is 5 bytes longer than format 2, and 7 longer than format 1, before compression: a call count and the
-incarnation, which are equal in all entries of a chunk. Its id needs a second hash.
+incarnation, which are equal in all entries of a chunk. In the pack test with uniform senders, a roll takes 140 bytes in
+format 1 and in format 3. Its id needs a second hash, whose time was not measured.
 
 **Room.** The call count precedes the calls, and the fingerprints come last, so several calls extend both lists. An
 authorization starts with its scheme, so a second scheme can have another length.

@@ -101,6 +101,13 @@ fn filters_select_the_same_transactions_in_packs_and_in_the_log() {
 /// The worst case of `arcade` traffic: random salts, and senders that seldom repeat within a pack.
 #[test]
 fn a_roll_takes_at_most_160_bytes_even_with_uniform_senders() {
+    let [format_1_bytes, format_3_bytes] = [None, Some(1)].map(measure_entry_bytes);
+    assert!(format_1_bytes <= 160, "{format_1_bytes}");
+    assert!(format_3_bytes <= format_1_bytes + 1, "{format_3_bytes}");
+}
+
+/// Packs usual game actions that name `incarnation`, reads them back, and returns their mean size.
+fn measure_entry_bytes(incarnation: Option<u32>) -> u64 {
     const ENTRY_COUNT: u64 = 2_000;
     let mut rng = ChaCha8Rng::seed_from_u64(2);
     let mut chain = create_chain(1);
@@ -112,10 +119,8 @@ fn a_roll_takes_at_most_160_bytes_even_with_uniform_senders() {
             let mut authorization = template.transaction.authorizations()[0];
             authorization.public_key.0 = Hash::of_value("key", &sender).0;
             rng.fill_bytes(&mut authorization.signature.0);
-            let body = Transaction {
-                salt: rng.random(),
-                ..template.transaction.body().clone()
-            };
+            let mut body = template.transaction.body().clone();
+            (body.salt, body.options.incarnation) = (rng.random(), incarnation);
             let transaction = SignedTransaction::new(body, vec![authorization]);
             let mut draw = vec![0; 8];
             meterchain_metering::derive_draw(&seed, &transaction.id(), 0, &mut draw);
@@ -142,9 +147,9 @@ fn a_roll_takes_at_most_160_bytes_even_with_uniform_senders() {
     pack_history(&store).unwrap();
     let pack = file_system.open_file("000000000000.pack").unwrap();
     let entry_bytes = pack.get_length().unwrap() / (ENTRY_COUNT * (PACK_BLOCK_COUNT - 1));
-    assert!(entry_bytes <= 160, "{entry_bytes}");
     assert!(file_system.open_file("0000000000.log").is_err());
     for (height, expected) in (0..).zip(&chain) {
         assert_eq!(store.read_block(height).unwrap().as_ref(), Some(expected));
     }
+    entry_bytes
 }
