@@ -14,7 +14,7 @@ use meterchain_types::Hash;
 use tokio::sync::oneshot;
 
 use crate::control::ControlSender;
-use crate::turns::{Turns, send_beacons};
+use crate::turns::{TurnMonitor, Turns, send_beacons};
 use crate::{Application, RuntimeContext, ViewContext};
 
 pub(crate) struct EngineAutomaton<E, A> {
@@ -100,8 +100,13 @@ impl<E: RuntimeContext, A: Application> Automaton for EngineAutomaton<E, A> {
     async fn propose(&mut self, context: Self::Context) -> oneshot::Receiver<Digest> {
         let context = convert_context(&context);
         let (turns, view) = (self.turns.clone(), context.view);
+        // The engine can ask before it reports that it has entered the view.
+        let is_skipped = |monitor: &mut TurnMonitor, now| match monitor.get_view() {
+            Some((current_view, _)) if current_view == view => monitor.is_skipped(view),
+            _ => monitor.find_skip_reason(view, now).is_some(),
+        };
         if self.last_built_view.fetch_max(view, Ordering::Relaxed) >= view
-            || turns.update(|monitor, _| monitor.is_skipped(view))
+            || turns.update(is_skipped)
         {
             turns.update(|monitor, _| monitor.record_verdict(view, false));
             return oneshot::channel().1;
