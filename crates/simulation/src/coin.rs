@@ -8,7 +8,7 @@ use meterchain_types::{
 };
 
 /// The price of an iteration of the loop in `coin.wat`.
-const ITERATION_FUEL: u64 = 7;
+const ITERATION_FUEL: u64 = 9;
 const MAX_EVENT_BYTES: u32 = 4_000;
 
 /// The work that follows a loss and does not follow a win.
@@ -97,6 +97,7 @@ impl DrawLog {
 
     pub fn record_draw(&mut self, id: TransactionId, seed: Hash, first_byte: u8) {
         if let Some(draws) = self.pending_flips.get_mut(&id) {
+            tracing::debug!(%id, is_loss = first_byte >= 128, "a flip draws");
             draws.insert(seed, first_byte >= 128);
         }
     }
@@ -104,6 +105,12 @@ impl DrawLog {
     /// A flip's draw stands only if it has the `seed` of the final block, and the flip executed.
     pub fn record_final_entry(&mut self, entry: &BlockEntry, seed: Hash) {
         if let Some(draws) = self.pending_flips.remove(&entry.transaction.id()) {
+            let (id, fuel, error_code) = (
+                entry.transaction.id(),
+                entry.receipt.fuel,
+                entry.receipt.error_code,
+            );
+            tracing::debug!(%id, fuel, ?error_code, "a flip is final");
             self.count_draws(draws, entry.receipt.error_code.is_none().then_some(seed));
         }
     }

@@ -123,3 +123,49 @@ fn burst_of_later_calls_on_a_thin_link_cancels_no_draw() {
     .concat();
     check_draws(&create_scenario(&[link], &calls, 3_000));
 }
+
+/// The block fills the voters' links, so that they appear silent to each other.
+#[test]
+#[should_panic(expected = "cancelled draws")]
+fn known_issue_burst_between_regions_cancels_no_draw() {
+    let conditions = [
+        SlowLink {
+            kbit_per_second: 100_000,
+        },
+        Regions {
+            round_trips_ms: [80, 120, 160],
+        },
+    ];
+    let calls = [
+        &[PLAIN_FLIP][..],
+        &[Reaction(LosingPath::with_events(40_000)); 100],
+    ]
+    .concat();
+    check_draws(&create_scenario(&conditions, &calls, 2_500));
+}
+
+#[test]
+#[should_panic(expected = "cancelled draws")]
+fn known_issue_large_receipt_on_thin_downlinks_cancels_no_draw() {
+    let flip = Flip(LosingPath::with_events(240_000));
+    let mut scenario = create_scenario(&[BlockedDatagrams], &[flip], 8_000);
+    let link = SlowLink {
+        kbit_per_second: 3_000,
+    };
+    scenario.add_fault(0, scenario.duration_ms, [0, 2], link);
+    check_draws(&scenario);
+}
+
+/// Only the leader has the rows in memory, or only the voters do.
+#[test]
+fn slow_reads_of_some_producers_cancel_no_draw() {
+    let flip = Flip(LosingPath::with_reads(300));
+    let mut scenario = create_scenario(&[], &[flip], 4_000);
+    scenario.add_fault(
+        0,
+        scenario.duration_ms,
+        [0, 2],
+        SlowReads { read_us: 4_000 },
+    );
+    check_draws(&scenario);
+}

@@ -293,16 +293,20 @@ fn leader_without_its_parent_declines() {
     assert!(declined_count >= 3, "{declined_count} declined turns");
 }
 
-/// The lost chunks leave machine 0 without its parent at the start of some turns.
+/// One machine loses a block and the votes for it, but not its finalization. That machine leads next
+/// in exactly one of the four runs.
 #[test]
-fn producer_that_loses_15_percent_of_its_messages_declines_turns() {
-    let count_declined_turns = |seed: u64| {
-        let mut scenario = Scenario::new(seed, 4, 60_000);
-        scenario.add_fault(2_000, 58_000, [0], Fault::MessageLoss { percent: 15 });
-        run_checked(&scenario).get_count("node.declined_turns")
-    };
-    let declined_count: u64 = (1..=12_u64).into_par_iter().map(count_declined_turns).sum();
-    assert!(declined_count >= 12, "{declined_count} declined turns");
+fn leader_that_gets_only_the_finalization_of_its_parent_declines() {
+    (1..=6_u64).into_par_iter().for_each(|seed| {
+        let mut declined_counts = [0, 1, 2, 3].map(|index| {
+            let mut scenario = Scenario::new(seed, 4, 5_000);
+            scenario.add_fault(0, 5_000, 0..4, Fault::FixedDelay { delay_ms: 40 });
+            scenario.add_fault(3_300, 265, [index], Fault::MessageLoss { percent: 100 });
+            run_checked(&scenario).get_count("node.declined_turns")
+        });
+        declined_counts.sort_unstable();
+        assert_eq!(declined_counts, [0, 0, 0, 1], "seed {seed}");
+    });
 }
 
 /// Two producers stop just before a seal. If the others are the leader and the next one, that one
