@@ -186,14 +186,12 @@ impl<'a> Watchdog<'a> {
 
     /// See [`TimeLimit::check_cost`].
     fn check_limit(&mut self) -> Result<bool, AbandonReason> {
-        let is_cancelled = match self.leader {
-            Some((_, is_view_nullified)) => {
-                let is_repeatable = !self.cost.has_drawn || self.cost.elapsed_ns <= MAX_REPEATED_NS;
-                is_view_nullified() || is_repeatable && (self.is_cancelled)()
-            }
-            None => (self.is_cancelled)(),
-        };
-        if is_cancelled {
+        let is_too_late_to_repeat = self.get_kind() == Some(RunKind::First)
+            && self.cost.has_drawn
+            && self.cost.elapsed_ns > MAX_REPEATED_NS;
+        if (self.leader).is_some_and(|(_, is_view_nullified)| is_view_nullified())
+            || !is_too_late_to_repeat && (self.is_cancelled)()
+        {
             return Err(AbandonReason::Cancelled);
         }
         self.record_interval();

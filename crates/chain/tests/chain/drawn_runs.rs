@@ -1,13 +1,15 @@
 //! No clock ends an action that has drawn and is within its reservation, under any protocol version.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use meterchain_chain::{AbandonReason, RunStatus, TrialLimit};
+use meterchain_metering::{InputSource, Recorder, RecorderConfig, RunKind, TimeRange, Watchdog};
 use meterchain_platform::CpuClock;
 use meterchain_testkit::Step::*;
 use meterchain_testkit::{TestChain, create_steady_clocks};
-use meterchain_types::{ErrorCode, Rules, Transaction};
+use meterchain_types::{ErrorCode, Hash, Rules, Transaction};
 
 use crate::abandonment::{LIGHT_LIMIT, create_chain_with_rules, run_batch};
 use crate::support::*;
@@ -232,4 +234,25 @@ fn nullified_view_ends_a_run_after_its_draw_and_closes_the_block() {
     assert_eq!(run.status, RunStatus::Abandoned(AbandonReason::Cancelled));
     assert!(run.cost.has_drawn && run.cost.fuel < 11_000_000, "{run:?}");
     assert!(builder.is_full() && builder.get_entries().is_empty());
+}
+
+/// A worker's run that nobody needs would otherwise occupy its thread, and no debt would count it.
+#[test]
+fn long_run_that_has_drawn_is_cancelled_only_on_a_worker() {
+    let chain = create_chain_with_rules(Rules::LATEST, 20_000);
+    let (parameters, clocks) = (&chain.head.epoch.parameters, &chain.clocks);
+    let time_range = TimeRange::from_slot(chain.head.header.slot).unwrap();
+    let config = RecorderConfig::new(clocks.clone(), parameters, time_range, Hash::ZERO);
+    let id = sign_script(&chain, &[], 20_000).id();
+    for (kind, expected) in [(RunKind::First, false), (RunKind::Speculative, true)] {
+        let is_obsolete = Cell::new(false);
+        let is_cancelled = || is_obsolete.get();
+        let mut watchdog = Watchdog::new(&is_cancelled);
+        watchdog.set_kind(kind, &|| false);
+        watchdog.start_timer(&*clocks.cpu, parameters, TrialLimit::NONE);
+        let mut source = watchdog.supervise_source(Recorder::new(&config, id, 20_000));
+        source.draw_random(&mut [0]).unwrap();
+        is_obsolete.set(true);
+        assert_eq!(source.check_interruption().is_err(), expected);
+    }
 }
