@@ -5,6 +5,7 @@ import time
 from pathlib import Path
 from random import Random
 
+from audit.checker.chain import MAX_LIFETIME_SLOTS
 from audit.checker.formats import read_block_file
 from audit.local.devnet import Devnet
 from audit.local.faults import kill_all
@@ -82,6 +83,31 @@ def replace_forgotten_disks(devnet: Devnet) -> None:
     devnet.run_verb("start", FORGOTTEN_NODES)
 
 
+def send_long_lived_transaction(devnet: Devnet) -> str:
+    """Returns the signed line of a final transaction that is unexpired after the recovery."""
+    status = json.loads(devnet.nodes.fetch_bytes(WRITERS[0], "/v1/status"))
+    request = {
+        "sender": "player0",
+        "contract": "arcade",
+        "action": "roll",
+        "max_cpu_us": 5_000,
+        "expiry_slot": status["final_slot"] + MAX_LIFETIME_SLOTS,
+    }
+    network = f"--devnet={devnet.directory}"
+    line = run_meterchain("tx", "sign", network, stdin_text=json.dumps(request))
+    run_meterchain("tx", "send", network, stdin_text=line)
+    return line
+
+
+def require_refusal(devnet: Devnet, lost_line: str) -> None:
+    try:
+        output = run_meterchain("tx", "send", f"--devnet={devnet.directory}", stdin_text=lost_line)
+    except AuditError as error:
+        output = str(error)
+    if "wrong_incarnation" not in output:
+        raise AuditError(f"expected wrong_incarnation for a lost transaction, got {output}")
+
+
 def resume_below_archive(devnet: Devnet, abandoned_path: Path, has_clock_step: bool) -> list[str]:
     """Abandons the chain's end, saved in `abandoned_path`. Returns all transaction ids so far."""
     forgotten_nodes = FORGOTTEN_NODES if has_clock_step else []
@@ -90,6 +116,7 @@ def resume_below_archive(devnet: Devnet, abandoned_path: Path, has_clock_step: b
     backup_path = devnet.directory.with_name("backup.blocks")
     devnet.run_command("blocks", "export", "--output", backup_path, "--to-height", BACKUP_HEIGHT)
     height = max(block.header.height for block in read_block_file(backup_path))
+    lost_line = send_long_lived_transaction(devnet)
     download_blocks(devnet.nodes, WRITERS[0], abandoned_path, height + 1)
     devnet.run_verb("kill", devnet.nodes.names)
     if has_clock_step:
@@ -104,6 +131,8 @@ def resume_below_archive(devnet: Devnet, abandoned_path: Path, has_clock_step: b
     devnet.run_verb("start", devnet.nodes.names)
     if has_clock_step:
         replace_forgotten_disks(devnet)
+    devnet.wait_for_recovery()
+    require_refusal(devnet, lost_line)
     blocks = [*read_block_file(backup_path), *read_block_file(abandoned_path)]
     return [transaction.id for block in blocks for transaction, _ in block.entries]
 
