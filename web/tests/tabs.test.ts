@@ -117,7 +117,18 @@ describe.each(BROWSER_NAMES)("in %s", (browserName) => {
 
   test("a collected call is not pending again if nothing is written after it has returned", async () => {
     const { page, runScript } = await openPlayerPage();
-    const script = `for (let index = 0; index < 3; index++) await callRoll();
+    const script = `const [transactions, { transaction }] = [new Set(), IDBDatabase.prototype];
+      IDBTransaction.prototype.commit = () => {};
+      IDBDatabase.prototype.transaction = function (...args) {
+        const result = transaction.apply(this, args);
+        transactions.add(result);
+        return result;
+      };
+      // A slow machine must not end the wait for the removal.
+      const { setTimeout } = window;
+      window.setTimeout = (callback, delayMs) => setTimeout(callback, delayMs === 1000 ? 60000 : delayMs);
+      await callRoll();
+      for (const queued of transactions) try { queued.abort(); } catch { /* It has ended. */ }
       IDBDatabase.prototype.transaction = () => { throw new Error("the browser has crashed"); };
       localStorage.clear();`;
     await runScript(script);

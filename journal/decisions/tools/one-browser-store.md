@@ -43,3 +43,13 @@ These were compared by going through the failure cases.
 The import commits to the new store before it removes its source, and remembers each imported id and public key, because a crash can
 undo a removal from `localStorage`. Where the two old copies have different keys and neither proves a removal, the game keeps both. The
 old state `saved` is dropped, since it shows only that a download had started.
+
+## Results
+
+A script let the pages of 0.4.0 create a guest and store a purchase, killed Chromium, and opened the new pages in the same profile. They
+had the same guest, and the purchase executed once. It then killed Chromium right after a call had returned, and repeated the call: the
+client of 0.4.0 answered `transaction_pending` in 4 of 6 runs, and the new one in none of 6.
+
+The code did not shrink. The client's outbox and storage had 922 lines and have 1,300, which include the import (118) and the retry by
+idempotency key. The game's key code had 434 lines and has 475, of which 112 are the import. The constants for the exclusive time, the
+claims' lifetime and timeout, the storage's round trip, the removal records' lifetime and two lists of removed keys are gone.

@@ -34,6 +34,8 @@ These were compared by reasoning through the failure cases; only the last was bu
 
 ## Tabs without a lock
 
+[One store](one-browser-store.md) has since replaced this.
+
 Web Locks need a secure context, and the arcade serves plain HTTP (`"locks" in navigator` was false in Firefox there). My first
 sketch let every tab resend whatever it saw in storage. That is wrong: tab A gets a refusal and says "nothing was charged", while tab B's
 copy is admitted a moment later. A claim record written by B has the same race, since `localStorage` propagates asynchronously, and can

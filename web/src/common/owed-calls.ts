@@ -1,4 +1,4 @@
-import { ApiError, type OwedCall } from "@meterchain/client";
+import type { OwedCall } from "@meterchain/client";
 
 import { client } from "./client.js";
 
@@ -8,11 +8,6 @@ export async function loadOwedCalls(
   limit: number,
 ): Promise<OwedCall[]> {
   const calls = [];
-  try {
-    for await (const call of client.listOwedCalls(filter)) if (calls.push(call) >= limit) break;
-  } catch (error) {
-    // A node without this route runs no protocol version that has owed calls.
-    if (!(error instanceof ApiError && error.code === "not_found")) throw error;
-  }
+  for await (const call of client.listOwedCalls(filter)) if (calls.push(call) >= limit) break;
   return calls;
 }
