@@ -106,3 +106,9 @@ pub fn get_hero(id: u32) -> Option<Hero> {
 pub fn echo_hero(hero: Hero) -> Hero {
     hero
 }
+
+/// The compiler calls the C function of this name for `%` of floats.
+#[action]
+pub fn fmod(dividend: u8, divisor: u8) -> bool {
+    f64::from(dividend) % f64::from(divisor) > 0.0
+}

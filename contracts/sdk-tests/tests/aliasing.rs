@@ -88,3 +88,10 @@ fn only_a_row_that_ends_between_fields_gets_defaults() {
     let call = Call::<Hero>::new("echo_hero").with_argument(&7_u16);
     assert!((chain.send_call("alice", call)).has_error(SdkError::InvalidArguments));
 }
+
+#[test]
+fn action_does_not_replace_the_c_function_of_its_name() {
+    let mut chain = TestChain::new();
+    let results = [6, 7].map(|dividend| chain.send_call("alice", fmod::call(dividend, 3)).unwrap());
+    assert_eq!(results, [false, true]);
+}

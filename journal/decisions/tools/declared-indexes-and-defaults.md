@@ -37,6 +37,9 @@ does not match its row, and then adds each missing one. Writes maintain their ow
 space for each identity would allow reading the old index during the build, but that is the wrong answer that this change removes.
 An empty table needs no build, so a first deployment, a genesis and a test have none.
 
+On a devnet of one producer, a debug build, an upgrade that added a field and an index to 60,000 rows took 7.6 s in all, beside concurrent writes, and
+left exactly the expected entries. A function that fails for one row stops the build there, with its panic message.
+
 A write reads each index's progress for about 6,000 fuel, and no longer rewrites an unchanged entry for over 10,000.
 
 ## Defaults

@@ -34,6 +34,7 @@ signature, so each write could have made a valid module fail it. A flag works as
 | An index that takes a former table's name, or the reverse | `deploy` refuses it |
 | An index's function that reads a row, the time or the sender | Aborts as `impure_index_function`; its old entry could not be found again |
 | Another project's table, event or error | Fails the build, through an import that only a module that can reach the use has |
+| An action named like a C function, such as `round`, `exp` or `memcmp` | Works. Its export replaced the function, so `f64::round` ran the action. Its symbol now has a capital letter, which `contract build` changes back |
 | Events, errors or actions with one name or code | Already failed the build |
 | Re-entrant calls | Already refused by the host. A call after a draw starts with fresh memory after the action has returned |
 
@@ -47,3 +48,9 @@ Fuel of one call of `arcade`, in a contract test:
 | After | 56,911 | 70,535 | 68,284 | 210,190 | 113,535 |
 
 `contracts/sdk-tests/tests/model.rs` compares three interleaved scans, writes and builds with a `BTreeMap` under seeded operations.
+
+## The panic hook
+
+It still reads a private struct of `std`, to tell `expect("counter overflow")` from a player's text in a message. Both reach a hook as one formatted
+`String`, and the only public interface with the unformatted message is the panic handler, which `std` defines itself. Looking the text up in the
+module's data would let a player choose the error code by quoting a constant. So no exact replacement was found.

@@ -32,13 +32,13 @@ macro_rules! __expand_view {
 #[macro_export]
 macro_rules! __expand_function {
     (
-        $is_view:literal $action:literal
+        $is_view:literal $action:literal $symbol:literal
         $(#[$attribute:meta])* $visibility:vis fn $name:ident($($parameters:tt)*) $body:block
     ) => {
-        $crate::__expand_function!($is_view $action $visibility fn $name($($parameters)*) -> () {});
+        $crate::__expand_function!($is_view $action $symbol $visibility fn $name($($parameters)*) -> () {});
     };
     (
-        $is_view:literal $action:literal
+        $is_view:literal $action:literal $symbol:literal
         $(#[$attribute:meta])*
         $visibility:vis fn $name:ident($($parameter:ident: $parameter_type:ty),* $(,)?)
             -> $output:ty $body:block
@@ -57,7 +57,7 @@ macro_rules! __expand_function {
                 $crate::Call::new($action).set_view($is_view)$(.with_argument(&$parameter))*
             }
 
-            #[$crate::__export(export_name = $action)]
+            #[$crate::__export(export_name = $symbol)]
             extern "C" fn run_export() {
                 $crate::__declare_in_abi!("meterchain.maps", $crate::abi::Declaration::Maps(
                     concat!("arguments of ", $action),

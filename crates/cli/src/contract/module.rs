@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use meterchain_abi::Abi;
 use meterchain_sdk::{ContractError, SdkError};
 use meterchain_types::Rules;
@@ -13,7 +13,7 @@ use super::index_identity::{check_module_identity, insert_module_identity};
 use super::toolchain::STACK_BYTES;
 
 /// Reads a module, and checks that some protocol version accepts it, that it has a valid ABI,
-/// that it does not wrap and that no call in it cancels a draw. Its indexes get their identities.
+/// that it does not wrap and that no call in it cancels a draw. Its actions get their names, and its indexes their identities.
 pub fn read_module(path: &Path) -> Result<Vec<u8>> {
     let mut code =
         std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -26,6 +26,9 @@ pub fn read_module(path: &Path) -> Result<Vec<u8>> {
     (Abi::from_wasm(&code).and_then(|abi| abi.check_sections())).with_context(describe_failure)?;
     check_overflow_protection(&code).with_context(describe_failure)?;
     check_draw_paths(Rules::LATEST, &code).with_context(describe_failure)?;
+    for (offset, _) in list_capitalized_actions(&code) {
+        code[offset].make_ascii_lowercase();
+    }
     insert_module_identity(&mut code).with_context(describe_failure)?;
     Ok(code)
 }
@@ -43,7 +46,36 @@ pub fn check_deployed_module(protocol_version: u32, code: &[u8]) -> Result<()> {
     }
     check_overflow_protection(code)?;
     check_module_identity(code)?;
+    if let Some((_, action)) = list_capitalized_actions(code).first() {
+        bail!(
+            "the module does not export its action {action}; build it with `meterchain contract build`"
+        );
+    }
     check_draw_paths(rules, code)
+}
+
+/// Returns each action that is exported only with a capital letter, with that letter's offset. The SDK
+/// thereby keeps an action such as `round` from replacing the C function of that name.
+fn list_capitalized_actions(code: &[u8]) -> Vec<(usize, String)> {
+    let sections = Parser::new(0)
+        .parse_all(code)
+        .filter_map(|payload| match payload {
+            Ok(Payload::ExportSection(section)) => Some(section),
+            _ => None,
+        });
+    let exports = Vec::from_iter(sections.flatten().flatten().map(|export| export.name));
+    let abi = Abi::from_wasm(code).ok();
+    let actions = abi.iter().flat_map(Abi::actions);
+    (actions.filter(|action| !exports.contains(&&*action.name)))
+        .filter_map(|action| {
+            let symbol = action.name[..1].to_uppercase() + &action.name[1..];
+            let export = exports.iter().find(|export| **export == symbol)?;
+            Some((
+                export.as_ptr().addr() - code.as_ptr().addr(),
+                action.name.clone(),
+            ))
+        })
+        .collect()
 }
 
 /// Refuses a module of the Rust SDK that was built without the contract flags.

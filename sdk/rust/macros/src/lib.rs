@@ -106,14 +106,35 @@ fn is_dependency_project() -> bool {
         && std::env::var_os("CARGO_PRIMARY_PACKAGE").is_none()
 }
 
-/// Keeps the function `item`, and passes it on with its name, which has no `r#`.
+/// Keeps the function `item`, and passes it on with its name, which has no `r#`, and its symbol.
 fn expand_function(macro_name: &str, item: TokenStream) -> TokenStream {
     let texts = item.clone().into_iter().map(|token| token.to_string());
     let identifier = texts.skip_while(|text| text != "fn").nth(1);
     let identifier = identifier.unwrap_or_default();
-    let name = parse_tokens(&format!("{:?}", identifier.trim_start_matches("r#")));
-    let arguments = TokenStream::from_iter([name, item.clone()]);
+    let name = identifier.trim_start_matches("r#");
+    let names = parse_tokens(&format!("{name:?} {:?}", select_symbol(name)));
+    let arguments = TokenStream::from_iter([names, item.clone()]);
     TokenStream::from_iter([item, forward_item(macro_name, arguments)])
+}
+
+/// An export is a linker symbol too, so an action called `round` would run for each `f64::round`. The
+/// symbol of such an action starts with a capital letter, which `contract build` changes back.
+fn select_symbol(action: &str) -> String {
+    /// The C functions that the compiler calls, without the suffixes for other sizes of float.
+    const RUNTIME_FUNCTIONS: &str = "acos acosh asin asinh atan atan2 atanh bcmp cbrt ceil copysign \
+        cos cosh erf erfc exp exp2 expm1 fabs fdim floor fma fmax fmaximum fmaximum_num fmin fminimum \
+        fminimum_num fmod hypot ldexp lgamma_r lgammaf_r log log10 log1p log2 memcmp memcpy memmove \
+        memset pow rint round roundeven sin sinh sqrt strlen tan tanh tgamma trunc";
+    let is_runtime_function = (RUNTIME_FUNCTIONS.split(' ')).any(|function| {
+        matches!(
+            action.strip_prefix(function),
+            Some("" | "f" | "f16" | "f128")
+        )
+    });
+    match is_runtime_function {
+        true => action[..1].to_uppercase() + &action[1..],
+        false => action.into(),
+    }
 }
 
 /// FNV-1a. The hashers of `std` may change between releases, which would rebuild every index.
