@@ -1,5 +1,6 @@
 import { hex } from "@scure/base";
 
+import { adoptRowTypes } from "./abi/appended-fields.js";
 import { formatJson, parseValue } from "./abi/parse.js";
 import type { Abi } from "./abi/schema.js";
 import {
@@ -263,12 +264,18 @@ export class Client {
 
   /**
    * Loads the ABI of the contract `name`. A constant `expectedAbi` gives the contract static types,
-   * and each of its declarations must equal the deployed one.
+   * and each of its declarations must equal the deployed one, to whose rows fields may have been appended.
    */
   async loadContract<const A extends Abi = Abi>(name: string, expectedAbi?: A): Promise<Contract<A>> {
     const abi = await this.#transport.requestAnyNode<A>({ path: `${getContractPath(name)}/abi` });
     if (expectedAbi) checkCompatibility(name, expectedAbi, abi);
-    return new Contract(this, this.#transport, this.#deployments, name, abi);
+    return new Contract(
+      this,
+      this.#transport,
+      this.#deployments,
+      name,
+      expectedAbi ? adoptRowTypes(abi, expectedAbi) : abi,
+    );
   }
 
   /** Returns `account` with its publicly known key. Throws `not_a_devnet` on any other chain. */

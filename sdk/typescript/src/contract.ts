@@ -190,10 +190,10 @@ export class Contract<A extends Abi = Abi> {
       reportHeight(height);
       // Unlike the node's JSON, proven bytes have no field names that would reveal an upgrade.
       const { abi } = await this.#deployments.loadDeployment(this.name, UNORDERED);
-      checkCompatibility(this.name, { ...abi, tables: [table] }, abi);
+      checkCompatibility(this.name, { ...this.abi, actions: [], tables: [table], events: [] }, abi);
       const deployed = getDeclaration(abi, "tables", tableName);
-      const defaults = mergeDefaults(this.abi, abi, table);
-      const row = verifyRowProof(await getStateRoot(height), this.name, deployed, key, proof, defaults);
+      const layout = { ...this.abi, defaults: mergeDefaults(this.abi, abi, table) };
+      const row = verifyRowProof(await getStateRoot(height), this.name, deployed, key, proof, layout);
       return removeAppendedValues(row, table) as RowValue<A, Name> | undefined;
     });
   }
@@ -206,8 +206,8 @@ export class Contract<A extends Abi = Abi> {
     checkRange("bound", { limit });
     const table = getDeclaration(this.abi, "tables", tableName);
     const prefixText = formatKeyParts(table, parseKeyParts(table, prefix ?? [], false));
-    let cursor: string | null | undefined = after && hex.encode(encodeRowKey(table, after));
-    const prefixHex = hex.encode(encodeRowKey(table, prefix ?? [], false));
+    let cursor: string | null | undefined = after && hex.encode(encodeRowKey(table, after, true, this.abi));
+    const prefixHex = hex.encode(encodeRowKey(table, prefix ?? [], false, this.abi));
     // A node refuses a cursor outside the prefix. Such a key precedes or follows all of its rows.
     if (cursor && !cursor.startsWith(prefixHex)) cursor = cursor < prefixHex ? undefined : null;
     for (let remainingCount = limit; remainingCount > 0 && cursor !== null;) {
@@ -248,7 +248,9 @@ export function checkCompatibility(contract: string, expected: Abi, deployed: Ab
       let actual = deployed[section].find(({ name }) => name === declaration.name);
       if (actual && "key" in actual && "key" in declaration)
         actual = removeAppendedFields(deployed, actual, declaration);
-      if (formatSorted(actual) !== formatSorted(declaration)) {
+      const isHashed = (abi: Abi) =>
+        section === "tables" && (abi.hashed_tables ?? []).includes(declaration.name);
+      if (formatSorted(actual) !== formatSorted(declaration) || isHashed(expected) !== isHashed(deployed)) {
         throw new AbiError(
           `the deployed ABI differs in ${section}.${declaration.name}; run \`meterchain contract query ${contract} --typescript\` again`,
         );

@@ -33,7 +33,7 @@ export function verifyAccountProof(stateRoot: string, name: string, proof: Proof
 
 /**
  * Returns the row's value under `stateRoot`, or undefined if it is proven absent. Throws `invalid_proof`.
- * A row that is older than one of its fields needs the ABI's `defaults`.
+ * A hashed table, and a row that is older than one of its fields, need the contract's `abi`.
  */
 export function verifyRowProof(
   stateRoot: string,
@@ -41,15 +41,15 @@ export function verifyRowProof(
   table: AbiTable,
   key: unknown,
   proof: Proof,
-  defaults?: Abi["defaults"],
+  abi?: Pick<Abi, "defaults" | "hashed_tables">,
 ): unknown {
   const stateKey = concatBytes(
     ROW_PREFIX,
     encodeValue("name", contract, "contract"),
-    encodeRowKey(table, key),
+    encodeRowKey(table, key, true, abi),
   );
   const bytes = verifyProof(stateRoot, stateKey, proof);
-  return bytes ? decodeRow(table, bytes, defaults) : undefined;
+  return bytes ? decodeRow(table, bytes, abi?.defaults) : undefined;
 }
 
 function verifyProof(stateRoot: string, stateKey: Uint8Array, proof: Proof): Uint8Array | null {

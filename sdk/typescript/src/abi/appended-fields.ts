@@ -30,3 +30,12 @@ export function mergeDefaults(trusted: Abi, deployed: Abi, table: AbiTable): Non
   const isAppended = (field: string) => getFields(table).every(({ name }) => name !== field);
   return [...(trusted.defaults ?? []), ...(deployed.defaults ?? []).filter(({ field }) => isAppended(field))];
 }
+
+/** Returns `deployed` with the rows and the defaults that `expected` has for its tables. */
+export function adoptRowTypes<A extends Abi>(deployed: A, expected: A): A {
+  const findTable = (name: string) => expected.tables.find((table) => table.name === name);
+  const otherDefaults = (deployed.defaults ?? []).filter(({ table }) => !findTable(table));
+  const defaults = [...(expected.defaults ?? []), ...otherDefaults];
+  const tables = deployed.tables.map((table) => findTable(table.name) ?? table);
+  return { ...deployed, tables, ...(deployed.defaults && { defaults }) };
+}

@@ -1,4 +1,4 @@
-/** Rows that are older than a field, and clients that are. */
+/** Rows that are older than a field, clients that are, and hashed tables. */
 
 import { type Abi, Client } from "@meterchain/client";
 import { beforeAll, expect, test } from "vitest";
@@ -53,7 +53,7 @@ test("each client reads the rows of both versions with the fields that it knows"
   const secondRows = [3, 9].map((level) => ({ gold: 7, level }));
   for (const [game, expected] of [
     [openGame, firstRows],
-    [await client.loadContract("game", firstAbi), secondRows],
+    [await client.loadContract("game", firstAbi), firstRows],
     [await client.loadContract("game"), secondRows],
   ] as const) {
     const scanned = [];
@@ -64,4 +64,33 @@ test("each client reads the rows of both versions with the fields that it knows"
       expected,
     );
   }
+
+  // A proven value has no default that only the node declares.
+  const { abi } = await client.loadContract("game");
+  const game = await client.loadContract("game", { ...abi, defaults: [] });
+  await expect(game.getProvenRow("heroes", [1], getStateRoot)).rejects.toMatchObject({ name: "AbiError" });
+});
+
+test("a hashed table is read, scanned and proven by the text of its keys", async () => {
+  const key = [{ array: { element: "u8", length: 8 } }, "string"];
+  const abi = { version: 1, actions: [{ name: "store" }], tables: [{ name: "names", key, value: "u8" }] };
+  const source = `(module
+    (import "meterchain" "set_row" (func $set_row (param i32 i32 i32 i32)))
+    (memory 1)
+    (data (i32.const 0) "names\\00\\df\\9f\\20\\23\\0a\\21\\2b\\10ann\\00\\07")
+    (func (export "store") (call $set_row (i32.const 0) (i32.const 18) (i32.const 18) (i32.const 1)))
+    (@custom "meterchain.abi" ${JSON.stringify(JSON.stringify(abi))})
+    (@custom "meterchain.tables" ${JSON.stringify('{"hashed_tables":["names"]}')}))`;
+  await deploySource(devnet, "registry", source);
+  await devnet.runCommand("contract call --sender player0 registry store");
+  const client = new Client(devnet.urls, { responseTimeoutMs: 60_000, WebSocket });
+  const registry = await client.loadContract("registry");
+  const getStateRoot = async (height: number) => (await client.getBlockSummary(height)).state_root;
+  expect(await registry.getRow("names", ["ann"])).toBe(7);
+  expect(await registry.getProvenRow("names", ["ann"], getStateRoot)).toBe(7);
+  expect((await registry.scanRows("names").next()).value).toEqual({ key: ["ann"], value: 7 });
+  expect((await registry.scanRows("names", { after: ["ann"] }).next()).done).toBe(true);
+  await expect(client.loadContract("registry", { ...registry.abi, hashed_tables: [] })).rejects.toThrow(
+    "tables.names",
+  );
 });
