@@ -9,6 +9,8 @@ use meterchain_sdk::{Key, TableAttribute};
 
 pub type Position = (u8, u8);
 pub type Cell = (Position, u8);
+/// The keys of the index by value, and of that by column.
+pub type Entries = (Vec<(u8, u8, u8, u8)>, Vec<(u8, u8, u8)>);
 
 pub const SCAN_SLOT_COUNT: u8 = 3;
 
@@ -112,7 +114,7 @@ pub fn continue_build(step_count: u32) -> bool {
 
 /// Returns the stored entries, as a client reads them.
 #[view]
-pub fn list_entries() -> (Vec<(u8, u8, u8, u8)>, Vec<(u8, u8, u8)>) {
+pub fn list_entries() -> Entries {
     (
         Vec::from_iter(open_raw_table("by_value").iter().map(|(key, ())| key)),
         Vec::from_iter(open_raw_table("by_column").iter().map(|(key, ())| key)),

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use meterchain_abi::{Abi, Action, Table, Type};
 use meterchain_client::{Client, ContractInfo, OwedCall};
+use meterchain_sdk::{ContractError, SdkError};
 use meterchain_types::Name;
 use wasmparser::{Parser, Payload};
 
@@ -88,6 +89,14 @@ fn has_undeclared_indexes(code: &[u8]) -> bool {
     })
 }
 
+/// The SDK has this error since the release in which every table needs `#[table]`.
+fn may_have_undeclared_tables(deployment: &Deployment) -> bool {
+    let has_error = |error: SdkError| {
+        (deployment.abi.as_ref()).is_some_and(|abi| abi.get_error_name(error.get_code()).is_some())
+    };
+    has_error(SdkError::InvalidRow) && !has_error(SdkError::RowInUse)
+}
+
 fn may_be_undeclared_index(table: &Table, code: &[u8]) -> bool {
     table.value == Type::Unit && has_undeclared_indexes(code)
 }
@@ -101,7 +110,17 @@ fn compare_tables(history: &[Deployment], next: &Abi, code: &[u8], findings: &mu
             let (table, index) = (Abi::get_table(abi, name).ok(), Abi::find_index(abi, name));
             (table.is_some() || index.is_some()).then_some(table.filter(|_| index.is_none()))
         };
-        for (deployment, previous) in list_predecessors(history, find_declaration) {
+        let predecessors = list_predecessors(history, find_declaration);
+        if predecessors.is_empty()
+            && next.get_table(name).is_ok_and(Table::is_hashed)
+            && history.iter().any(may_have_undeclared_tables)
+        {
+            let description = format!(
+                "table {name} is hashed, so it lacks any rows that an SDK before 0.5.0 wrote without #[table]"
+            );
+            findings.add(ChangeKind::Table, name, [description]);
+        }
+        for (deployment, previous) in predecessors {
             let table = next
                 .get_table(name)
                 .ok()

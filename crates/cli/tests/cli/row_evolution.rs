@@ -172,6 +172,9 @@ fn rows_and_entries_of_an_earlier_sdk_stay_readable() {
     assert_entries(&devnet, 20, |price| price);
     deploy_source(&devnet, &create_source("", Some("item.price"), 1), "").expect_success();
     assert_entries(&devnet, 20, |price| price);
+    let source = r#"#[table] const NAMES: Table<String, u8> = Table::new("names");"#;
+    deploy_source(&devnet, source, "")
+        .expect_failure("table names is hashed, so it lacks any rows");
     deploy_earlier("").expect_failure("--allow unchecked-indexes:quest");
     deploy_earlier("--allow unchecked-indexes:quest").expect_success();
     assert_entries(&devnet, 20, |price| price);
