@@ -7,13 +7,15 @@ use std::sync::Arc;
 use meterchain_crypto::ProducerKeys;
 use meterchain_platform::{Clocks, PeerFilter};
 use meterchain_transport::{DatagramSocket, NetworkKeys};
-use meterchain_types::{Hash, Name};
+use meterchain_types::{Hash, Lineage, Name};
 
 /// The arguments of [`crate::start`].
 #[derive(Clone)]
 pub struct ConsensusConfig {
     /// Separates the votes and connections of different chains.
     pub chain_id: Hash,
+    /// Separates the connections of different incarnations, and their votes if the rules say so.
+    pub lineage: Lineage,
     /// This producer's keys.
     pub keys: ProducerKeys,
     /// A peer must have one of these keys.

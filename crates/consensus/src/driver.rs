@@ -106,7 +106,6 @@ impl<A: Application> Driver<A> {
     ) -> Result<Infallible, ConsensusError> {
         let epoch = start.config.epoch;
         let mut chain_status = self.chain_status.clone();
-        wait_for(&mut chain_status, |status| !status.is_mesh_deferred).await;
         let scheme = self.mesh.join_producer_set(&self.config, &start.config)?;
         if record.get_disk_state(epoch) == DiskState::Superseded {
             tracing::warn!(

@@ -23,6 +23,7 @@ mod scheme;
 mod status;
 mod steady_context;
 mod turns;
+mod vote_schemes;
 
 use std::sync::Arc;
 
@@ -70,9 +71,6 @@ pub struct ChainStatus {
     /// Whether the last block, or the genesis, was only seconds old at the start. A chain with an
     /// older genesis may already exist, so its launch waits for the survey.
     pub has_recent_block: bool,
-    /// Whether the node must not join the mesh yet, because its certificates may be of an abandoned
-    /// branch. It never changes from false to true.
-    pub is_mesh_deferred: bool,
     /// The node's epoch, if the node has caught up with a running chain.
     pub live_epoch: Option<u64>,
     /// The epoch and view of the last block in the block log, unless that block ends its epoch.

@@ -13,7 +13,6 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use commonware_consensus::simplex::scheme::ed25519;
 use commonware_cryptography::Signer;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::authenticated::lookup;
@@ -21,7 +20,6 @@ use commonware_p2p::{Receiver as _, Recipients, Sender as _};
 use commonware_runtime::{Handle, IoBuf, IoBufs, Quota};
 use commonware_utils::NZU32;
 use commonware_utils::ordered::Set;
-use meterchain_crypto::get_vote_namespace;
 use meterchain_transport::{FRAME_MARKER, LinkPeer, Links};
 use meterchain_types::{EpochConfig, Name};
 use tokio::sync::{Mutex, Notify, watch};
@@ -36,6 +34,7 @@ use self::network_config::create_network_config;
 pub(crate) use self::network_config::{CONNECT_TIMEOUT, parse_addresses};
 pub(crate) use self::watched_stream::Connection;
 use crate::scheme::{decode_array, get_private_key};
+use crate::vote_schemes::VoteSchemes;
 use crate::{ConsensusConfig, ConsensusError, ConsensusStatus, RuntimeContext};
 
 /// The application's channels.
@@ -236,13 +235,13 @@ pub struct Mesh {
 }
 
 impl Mesh {
-    /// Connects to the producers of `epoch` and returns its scheme. If this node is not one of
+    /// Connects to the producers of `epoch` and returns its schemes. If this node is not one of
     /// them, it leaves the mesh and returns `None`.
     pub fn join_producer_set(
         &self,
         config: &ConsensusConfig,
         epoch: &EpochConfig,
-    ) -> Result<Option<ed25519::Scheme>, ConsensusError> {
+    ) -> Result<Option<VoteSchemes>, ConsensusError> {
         let mut peers: Vec<(PublicKey, Name)> = Vec::new();
         for producer in &epoch.producers {
             let key = decode_array(&producer.public_key.0)
@@ -253,11 +252,7 @@ impl Mesh {
         let local_key = private_key.public_key();
         // `Set` sorts by key bytes, as `EpochConfig::list_voters` does, so both give a producer the same index.
         let participants = Set::from_iter_dedup(peers.iter().map(|(key, _)| key.clone()));
-        let scheme = ed25519::Scheme::signer(
-            &get_vote_namespace(&config.chain_id),
-            participants,
-            private_key,
-        );
+        let scheme = VoteSchemes::new(config, epoch, &participants);
         peers.retain(|(key, _)| scheme.is_some() && *key != local_key);
 
         let addresses = parse_addresses(&config.peer_addresses)?;
@@ -269,7 +264,7 @@ impl Mesh {
             peer_set.push((key.clone(), addresses.get(name).cloned()));
         }
         self.status.set_peers(&peers, &local_key);
-        self.key_check.set_peers(&peers, epoch.protocol_version);
+        self.key_check.set_peers(&peers);
         let link_peers = peers.into_iter().map(|(key, name)| {
             let address = config.peer_addresses.get(&name).cloned();
             LinkPeer { key, name, address }

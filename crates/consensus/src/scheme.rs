@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use commonware_codec::DecodeExt;
+use commonware_consensus::Viewable;
 use commonware_consensus::simplex::scheme::ed25519;
 use commonware_consensus::simplex::types::{self, Finalization, Proposal, Subject};
 use commonware_consensus::types::{Epoch, Round, View};
@@ -23,6 +24,7 @@ use rand::CryptoRng;
 
 use crate::gate::rules::VoteKind;
 use crate::gate::state::SharedGate;
+use crate::vote_schemes::VoteSchemes;
 
 /// A notarization, nullification or finalization.
 pub(crate) type ViewCertificate = types::Certificate<GatedScheme, sha256::Digest>;
@@ -91,11 +93,15 @@ fn import_certificate(
 /// `None`, and otherwise follows the view as usual. Everything else is delegated.
 #[derive(Clone, Debug)]
 pub(crate) struct GatedScheme {
-    pub inner: Arc<ed25519::Scheme>,
+    pub inner: Arc<VoteSchemes>,
     pub gate: SharedGate,
 }
 
 impl GatedScheme {
+    fn select_scheme<D: Digest>(&self, subject: &Subject<'_, D>) -> &ed25519::Scheme {
+        self.inner.select_scheme(subject.view().get())
+    }
+
     /// Records the verified `certificate` and returns it, if it is the highest of `epoch` so far.
     pub fn record_finalization(
         &self,
@@ -141,7 +147,7 @@ impl Verifier for GatedScheme {
         certificate: &Signatures,
         strategy: &impl Strategy,
     ) -> bool {
-        self.inner
+        self.select_scheme(&subject)
             .verify_certificate(rng, subject, certificate, strategy)
     }
 
@@ -154,7 +160,7 @@ impl Verifier for GatedScheme {
     }
 
     fn certificate_codec_config(&self) -> usize {
-        self.inner.certificate_codec_config()
+        self.inner.latest.certificate_codec_config()
     }
 
     fn certificate_codec_config_unbounded() -> usize {
@@ -166,11 +172,11 @@ impl Scheme for GatedScheme {
     type Signature = Signature;
 
     fn me(&self) -> Option<Membership> {
-        self.inner.me()
+        self.inner.latest.me()
     }
 
     fn participants(&self) -> &Set<PublicKey> {
-        self.inner.participants()
+        self.inner.latest.participants()
     }
 
     fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
@@ -211,7 +217,9 @@ impl Scheme for GatedScheme {
         }
         tracing::debug!(epoch, view, ?kind, "signed a vote");
         emit_event(NodeEvent::VoteSigned { epoch, view, vote });
-        self.inner.sign(subject).map(convert_attestation)
+        self.select_scheme(&subject)
+            .sign(subject)
+            .map(convert_attestation)
     }
 
     fn verify_attestation<R: CryptoRng, D: Digest>(
@@ -222,7 +230,7 @@ impl Scheme for GatedScheme {
         strategy: &impl Strategy,
     ) -> bool {
         let attestation = convert_attestation(attestation.clone());
-        self.inner
+        self.select_scheme(&subject)
             .verify_attestation(rng, subject, &attestation, strategy)
     }
 
@@ -237,9 +245,9 @@ impl Scheme for GatedScheme {
         I: IntoIterator<Item = Attestation<Self>, IntoIter: Send>,
     {
         let attestations = attestations.into_iter().map(convert_attestation);
-        let result = self
-            .inner
-            .verify_attestations(rng, subject, attestations, strategy);
+        let result =
+            self.select_scheme(&subject)
+                .verify_attestations(rng, subject, attestations, strategy);
         Verification::new(
             result
                 .verified
@@ -276,7 +284,7 @@ impl Scheme for GatedScheme {
         I: Iterator<Item = Attestation<Self>> + Send,
     {
         let attestations = NonEmpty::try_new(attestations.into_iter().map(convert_attestation));
-        self.inner.assemble(
+        self.inner.latest.assemble(
             attestations.expect("mapping keeps an iterator non-empty"),
             strategy,
         )

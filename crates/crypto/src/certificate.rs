@@ -1,7 +1,9 @@
 //! Finality certificates: a quorum's signatures on the Simplex finalize message.
 
 use ed25519_zebra::batch;
-use meterchain_types::{Certificate, EpochConfig, Hash, Signature, SignedHeader, Version, encode};
+use meterchain_types::{
+    Certificate, EpochConfig, Hash, Incarnation, Signature, SignedHeader, Version, encode,
+};
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
 
@@ -28,9 +30,15 @@ pub fn get_quorum(producer_count: usize) -> usize {
     (producer_count - producer_count.saturating_sub(1) / 3).max(1)
 }
 
-/// Returns the domain of all consensus votes on the chain `chain_id`.
-pub fn get_vote_namespace(chain_id: &Hash) -> Vec<u8> {
-    [b"meterchain/vote/v1".as_slice(), &chain_id.0].concat()
+/// Returns the domain of the signatures for `purpose` in `incarnation` of the chain `chain_id`.
+pub fn get_namespace(purpose: &[u8], chain_id: &Hash, incarnation: Incarnation) -> Vec<u8> {
+    let suffix = (incarnation != Incarnation::default()).then(|| encode(&incarnation));
+    [purpose, &chain_id.0, &suffix.unwrap_or_default()].concat()
+}
+
+/// Returns the domain of the consensus votes for blocks whose headers have `incarnation`.
+pub fn get_vote_namespace(chain_id: &Hash, incarnation: Incarnation) -> Vec<u8> {
+    get_namespace(b"meterchain/vote/v1", chain_id, incarnation)
 }
 
 /// Returns a quorum's certificate for `header`, given the keys of all `producers`.
@@ -51,7 +59,12 @@ pub fn create_certificate(
     voters.sort_by_key(|keys| keys.signing_key().public_key());
     let signatures = (0..)
         .zip(&voters[..get_quorum(producers.len())])
-        .map(|(index, keys)| (index, sign_certificate(chain_id, &unsigned, keys)))
+        .map(|(index, keys)| {
+            (
+                index,
+                sign_certificate(chain_id, header.incarnation, &unsigned, keys),
+            )
+        })
         .collect();
     Certificate {
         signatures,
@@ -63,19 +76,22 @@ pub fn create_certificate(
 /// Offline chain generators use it. A live producer votes only through the consensus engine.
 pub fn sign_certificate(
     chain_id: &Hash,
+    incarnation: Incarnation,
     certificate: &Certificate,
     keys: &ProducerKeys,
 ) -> Signature {
     let key = ed25519_zebra::SigningKey::from(keys.signing_key().to_seed());
     Signature(
-        key.sign(&encode_finalize_message(chain_id, certificate))
+        key.sign(&encode_finalize_message(chain_id, incarnation, certificate))
             .into(),
     )
 }
 
-/// Checks that a quorum of the producers of `epoch` signed `certificate`.
+/// Checks that a quorum of the producers of `epoch` signed `certificate`, for a block whose header
+/// has `incarnation`.
 pub fn verify_certificate(
     chain_id: &Hash,
+    incarnation: Incarnation,
     epoch: &EpochConfig,
     certificate: &Certificate,
 ) -> Result<(), CertificateError> {
@@ -97,7 +113,7 @@ pub fn verify_certificate(
     if !signatures.is_sorted_by(|left, right| left.0 < right.0) {
         return Err(CertificateError::UnorderedSigners);
     }
-    let message = encode_finalize_message(chain_id, certificate);
+    let message = encode_finalize_message(chain_id, incarnation, certificate);
     let mut verifier = batch::Verifier::new();
     let voters = epoch.list_voters();
     for &(index, signature) in signatures {
@@ -118,8 +134,16 @@ pub fn verify_certificate(
 
 /// Returns the bytes that the engine signs. The consensus tests verify the engine's certificates
 /// with this encoding.
-fn encode_finalize_message(chain_id: &Hash, certificate: &Certificate) -> Vec<u8> {
-    let namespace = [get_vote_namespace(chain_id).as_slice(), b"_FINALIZE"].concat();
+fn encode_finalize_message(
+    chain_id: &Hash,
+    incarnation: Incarnation,
+    certificate: &Certificate,
+) -> Vec<u8> {
+    let namespace = [
+        get_vote_namespace(chain_id, incarnation).as_slice(),
+        b"_FINALIZE",
+    ]
+    .concat();
     let encode_varint = |value: u64| {
         let mut bytes = Vec::new();
         leb128::write::unsigned(&mut bytes, value).expect("writing to memory cannot fail");

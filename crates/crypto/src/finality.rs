@@ -47,6 +47,6 @@ pub fn verify_header(
             expected: header.id(),
         });
     }
-    verify_certificate(chain_id, epoch, certificate)
+    verify_certificate(chain_id, header.incarnation, epoch, certificate)
         .map_err(|error| HeaderError::InvalidCertificate(height, error))
 }

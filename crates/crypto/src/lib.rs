@@ -9,8 +9,8 @@ mod verifier;
 
 pub use batch::SignatureBackend;
 pub use certificate::{
-    CertificateError, create_certificate, get_quorum, get_vote_namespace, sign_certificate,
-    verify_certificate,
+    CertificateError, create_certificate, get_namespace, get_quorum, get_vote_namespace,
+    sign_certificate, verify_certificate,
 };
 pub use finality::{HeaderError, verify_header};
 pub use producer_keys::{

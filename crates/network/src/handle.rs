@@ -144,11 +144,6 @@ impl Network {
         survey_peers(context, &self.shared, window).await;
     }
 
-    /// Returns whether a recovery has abandoned the node's blocks.
-    pub fn is_abandoned(&self) -> bool {
-        self.shared.history.is_abandoned()
-    }
-
     /// Returns the recoveries on the node's branch.
     pub fn get_lineage(&self) -> Lineage {
         self.shared.history.get_lineage()

@@ -173,9 +173,11 @@ impl Node {
 
     fn create_consensus_config(&self) -> Option<ConsensusConfig> {
         let producer = self.config.producer.as_ref()?;
-        let keys = self.resources.producer_keys.as_ref()?;
+        let history = &self.resources.history;
+        let keys = (self.resources.producer_keys.as_ref()).filter(|_| !history.is_abandoned())?;
         Some(ConsensusConfig {
             chain_id: self.chain.id(),
+            lineage: history.get_lineage(),
             keys: keys.clone(),
             network_keys: self.resources.network_keys.clone(),
             listen_address: producer.listen_address,

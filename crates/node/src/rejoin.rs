@@ -28,7 +28,6 @@ pub(crate) fn create_chain_status(
     ChainStatus {
         certificate: network.get_highest_certificate(),
         has_recent_block,
-        is_mesh_deferred: network.is_abandoned(),
         ..ChainStatus::default()
     }
 }
@@ -60,7 +59,6 @@ pub(crate) async fn publish_chain_status(
         let status = ChainStatus {
             certificate: network.get_highest_certificate(),
             is_surveyed,
-            is_mesh_deferred: network.is_abandoned(),
             has_recent_block,
             applied_round: (local.header.next_epoch.is_none())
                 .then_some((local.header.epoch, local.header.view)),

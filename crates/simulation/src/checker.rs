@@ -150,7 +150,13 @@ impl Checker {
                 block.id(),
                 "block {height} has the certificate of another block"
             );
-            verify_certificate(&self.chain.id(), &parent.epoch, certificate).unwrap();
+            verify_certificate(
+                &self.chain.id(),
+                block.header.incarnation,
+                &parent.epoch,
+                certificate,
+            )
+            .unwrap();
         }
         // This replay takes none of the node's time.
         let _observer = observe_events(|_| ());

@@ -45,6 +45,7 @@ fn is_connection_established(
             let mut peer_addresses = Scenario::new(seed, 2, 0).list_mesh_addresses(0);
             peer_addresses.retain(|_, _| has_peer_address[index]);
             let config = ConsensusConfig {
+                lineage: Default::default(),
                 datagram_socket: None,
                 chain_id: Hash::ZERO,
                 keys: derive_producer_keys(&machine.name),

@@ -5,7 +5,8 @@ Status: a [stated limit](../../../docs/reference/limits.md). Release 0.4.0 (4ac1
 **Found by** a review of an earlier fix.
 
 **Symptom.** A node that a recovery did not empty answers from the abandoned branch, marked as stale, until it
-reaches a peer of the resumed chain. If the recovery undid a change of epoch, that peer must be one of its seeds.
+reaches a peer of the resumed chain. Since
+[incarnations](../../decisions/consensus/incarnations.md), any such peer suffices, unless the operator's keys changed in the lost blocks.
 
 **Cause.** The node's disk and inputs are the same as during a partition or a halt, where stale answers are
 documented.

@@ -180,7 +180,7 @@ fn a_writer_does_not_restart_after_sigterm() {
     writer.send_signal(Signal::CONT);
     wait_until("the writer exits", || {
         let log = writer.read_stderr();
-        assert!(!log.contains("restarting"), "{log}");
+        assert!(!log.contains("restarting: archive"), "{log}");
         writer.has_exited()
     });
     writer.wait_for_exit().expect_success();
@@ -188,16 +188,17 @@ fn a_writer_does_not_restart_after_sigterm() {
 
 #[test]
 fn an_empty_writer_skips_blocks_only_if_the_operator_allows_it() {
-    skip_missing_packs(300, &[0, 256]);
+    skip_missing_packs(300, &[0, 256], 0);
 }
 
 #[test]
 fn a_gap_within_the_archive_does_not_make_a_writer_restart() {
-    skip_missing_packs(ARCHIVED_HEIGHT, &[128]);
+    skip_missing_packs(ARCHIVED_HEIGHT, &[128], 127);
 }
 
-/// Starts the writer while its peer's history starts at `first_height`.
-fn skip_missing_packs(first_height: u64, pack_heights: &[u64]) {
+/// Starts the writer while its peer's history starts at `first_height`. The archive's first gap follows
+/// `reachable_height`.
+fn skip_missing_packs(first_height: u64, pack_heights: &[u64], reachable_height: u64) {
     let devnet = create_devnet();
     restore_producer_from_snapshot(&devnet, first_height);
     for &height in pack_heights {
@@ -205,7 +206,7 @@ fn skip_missing_packs(first_height: u64, pack_heights: &[u64]) {
     }
     start_node(&devnet, "f0");
     wait_until("the writer names the remedy", || {
-        assert_eq!(devnet.get_height("f0"), 0);
+        assert_eq!(devnet.get_height("f0"), reachable_height);
         (devnet.read_file("net/nodes/f0/node.log"))
             .contains("directory away and set archive.read_only")
     });

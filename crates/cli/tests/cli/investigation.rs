@@ -41,7 +41,8 @@ fn plant_difference(devnet: &TestDevnet, account_name: &str) {
     forged.block = sign_block(&chain, header, Vec::new(), &keys);
     let certificate = forged.certificate.as_mut().unwrap();
     certificate.block_id = forged.block.id();
-    certificate.signatures[0].1 = sign_certificate(&chain.id(), certificate, &keys);
+    certificate.signatures[0].1 =
+        sign_certificate(&chain.id(), Default::default(), certificate, &keys);
     state_store.finalize(&forged.block.header, &state);
     history.append_final(&[forged]).unwrap();
     state_store.checkpoint().unwrap();

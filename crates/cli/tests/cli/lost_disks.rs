@@ -31,7 +31,7 @@ pub fn wait_for_log(devnet: &TestDevnet, node_name: &str, text: &str) {
     });
 }
 
-fn remove_chain_lists(devnet: &TestDevnet) {
+pub fn remove_chain_lists(devnet: &TestDevnet) {
     for path in [
         "net/nodes/p0/producer.key.chains",
         "net/genesis.json.chains",

@@ -154,7 +154,7 @@ fn restart_notices_a_replaced_genesis_despite_its_summary() {
 }
 
 #[test]
-fn snapshot_of_a_longer_abandoned_branch_replaces_no_final_block() {
+fn snapshot_of_a_longer_conflicting_branch_replaces_no_final_block() {
     let devnet = TestDevnet::start("--producers 1 --followers 2 --accounts 10");
     devnet.wipe_node("f0");
     devnet.wipe_node("f1");
@@ -162,7 +162,9 @@ fn snapshot_of_a_longer_abandoned_branch_replaces_no_final_block() {
     devnet.run_json("snapshot export --devnet net --output state.snapshot");
     devnet.run_json("snapshot import --config net/nodes/f1/config.toml state.snapshot");
     devnet.wipe_node("p0");
-    devnet.run_json("chain resume --config net/nodes/p0/config.toml --height 0");
+    // Both branches are then in one incarnation, so no handshake keeps them apart.
+    crate::lost_disks::remove_chain_lists(&devnet);
+    devnet.run_json("chain create --config net/nodes/p0/config.toml");
     devnet.run_verb("start p0");
     devnet.wait_for_height("p0", 2);
     devnet.run_json("blocks export --devnet net --to-height 2 --output live.blocks");

@@ -1,8 +1,7 @@
 //! Admits a producer only while it shares a network key with this one.
 //!
-//! A producer that missed a recovery has a valid producer key and certificates of abandoned blocks.
-//! Each side therefore starts a connection with a proof of its network keys, and repeats it when
-//! they change. The proof is a message of the control channel, which release 0.3.0 drops.
+//! Each side starts a connection with a proof of its network keys, and repeats it when they change.
+//! The proof is a message of the control channel.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,7 +11,7 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_runtime::IoBufs;
 use commonware_stream::{Receiver, Sender};
 use meterchain_transport::NetworkKeys;
-use meterchain_types::{Hash, Name, Rules};
+use meterchain_types::{Hash, Name};
 use parking_lot::Mutex;
 
 use super::CONTROL_INDEX;
@@ -38,7 +37,6 @@ struct State {
     names: BTreeMap<PublicKey, Name>,
     /// The peers whose last connection was refused.
     refused_peers: BTreeSet<PublicKey>,
-    is_proof_required: bool,
 }
 
 impl KeyCheck {
@@ -50,11 +48,9 @@ impl KeyCheck {
         }
     }
 
-    /// Adopts the `peers` of an epoch. Before `protocol_version` 4, they may run a release without proofs.
-    pub fn set_peers(&self, peers: &[(PublicKey, Name)], protocol_version: u32) {
-        let mut state = self.state.lock();
-        state.names = peers.iter().cloned().collect();
-        state.is_proof_required = protocol_version >= Rules::V4.version;
+    /// Adopts the `peers` of an epoch.
+    pub fn set_peers(&self, peers: &[(PublicKey, Name)]) {
+        self.state.lock().names = peers.iter().cloned().collect();
     }
 
     /// Returns whether the datagrams of `peer` must be dropped. Their session outlives a connection.
@@ -77,7 +73,7 @@ impl KeyCheck {
             inner: receiver,
             check: self.clone(),
             peer,
-            peer_tags: None,
+            peer_tags: Vec::new(),
         };
         (sender, receiver)
     }
@@ -89,12 +85,10 @@ impl KeyCheck {
         tags
     }
 
-    /// Returns whether `peer` is admitted with `peer_tags`, which is `None` if it has sent no proof.
-    fn admit_peer(&self, peer: &PublicKey, peer_tags: Option<&[Hash]>) -> bool {
-        let has_shared_key =
-            peer_tags.map(|tags| self.compute_tags(peer).iter().any(|tag| tags.contains(tag)));
+    /// Returns whether `peer` is admitted with `peer_tags`, the content of its latest proof.
+    fn admit_peer(&self, peer: &PublicKey, peer_tags: &[Hash]) -> bool {
+        let is_admitted = (self.compute_tags(peer).iter()).any(|tag| peer_tags.contains(tag));
         let mut state = self.state.lock();
-        let is_admitted = has_shared_key.unwrap_or(!state.is_proof_required);
         if is_admitted {
             state.refused_peers.remove(peer);
         } else if state.refused_peers.insert(peer.clone())
@@ -102,7 +96,6 @@ impl KeyCheck {
         {
             tracing::warn!(
                 producer = %name,
-                has_sent_proof = peer_tags.is_some(),
                 "refusing a producer that has proven no key of relay.network_key_file"
             );
         }
@@ -171,7 +164,7 @@ pub(super) struct CheckingReceiver<R> {
     inner: R,
     check: KeyCheck,
     peer: PublicKey,
-    peer_tags: Option<Vec<Hash>>,
+    peer_tags: Vec<Hash>,
 }
 
 impl<R: Receiver> Receiver for CheckingReceiver<R> {
@@ -182,10 +175,10 @@ impl<R: Receiver> Receiver for CheckingReceiver<R> {
     async fn recv(&mut self) -> Result<IoBufs, Self::Error> {
         let mut frame = (self.inner.recv().await.map_err(ReceiveError::Stream)?).coalesce();
         if let Some(tags) = decode_proof(frame.as_ref()) {
-            self.peer_tags = Some(tags);
+            self.peer_tags = tags;
             frame = (self.inner.recv().await.map_err(ReceiveError::Stream)?).coalesce();
         }
-        match self.check.admit_peer(&self.peer, self.peer_tags.as_deref()) {
+        match self.check.admit_peer(&self.peer, &self.peer_tags) {
             true => Ok(frame.into()),
             false => Err(ReceiveError::NoSharedKey),
         }
@@ -284,12 +277,9 @@ mod tests {
     }
 
     #[test]
-    fn peer_without_a_proof_is_admitted_only_before_protocol_version_4() {
-        for (protocol_version, expected) in [(3, true), (4, false)] {
-            let [source, destination] = [0, 1].map(|index| create_check(index, &[NEW_KEY]));
-            destination.set_peers(&[], protocol_version);
-            let (mut sender, mut receiver) = connect(&source, &destination);
-            assert_eq!(is_delivered(&mut sender.inner, &mut receiver), expected);
-        }
+    fn peer_without_a_proof_is_refused() {
+        let [source, destination] = [0, 1].map(|index| create_check(index, &[NEW_KEY]));
+        let (mut sender, mut receiver) = connect(&source, &destination);
+        assert!(!is_delivered(&mut sender.inner, &mut receiver));
     }
 }

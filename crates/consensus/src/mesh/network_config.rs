@@ -15,6 +15,8 @@ use commonware_utils::{Hostname, NZU32, NZUsize};
 use meterchain_transport::create_handshake;
 use meterchain_types::Name;
 
+use meterchain_crypto::get_namespace;
+
 use super::dial_schedule::Refusals;
 use super::key_proof::KeyCheck;
 use super::timed_handshake::TimedHandshake;
@@ -46,7 +48,11 @@ pub(super) fn create_network_config(
             refusals,
             key_check,
         },
-        namespace: [b"meterchain/mesh/v1".as_slice(), &config.chain_id.0].concat(),
+        namespace: get_namespace(
+            b"meterchain/mesh/v1",
+            &config.chain_id,
+            config.lineage.get_current(),
+        ),
         listen: config.listen_address,
         allow_private_ips: true,
         allow_dns: true,

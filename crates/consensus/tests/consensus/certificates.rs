@@ -36,19 +36,19 @@ fn each_defect_of_a_certificate_is_refused() {
             .unwrap();
         certificate.signatures.push((
             index as u16,
-            sign_certificate(&CHAIN_ID, &certificate, &keys),
+            sign_certificate(&CHAIN_ID, Default::default(), &certificate, &keys),
         ));
     }
     certificate.signatures.sort();
     let verify_changed = |change: fn(&mut Certificate)| {
         let mut certificate = certificate.clone();
         change(&mut certificate);
-        verify_certificate(&CHAIN_ID, &epoch, &certificate)
+        verify_certificate(&CHAIN_ID, Default::default(), &epoch, &certificate)
     };
     let invalid_signature = Err(CertificateError::InvalidSignature);
     assert_eq!(verify_changed(|_| {}), Ok(()));
     assert_eq!(
-        verify_certificate(&Hash::ZERO, &epoch, &certificate),
+        verify_certificate(&Hash::ZERO, Default::default(), &epoch, &certificate),
         invalid_signature
     );
     assert_eq!(verify_changed(|value| value.view += 1), invalid_signature);

@@ -169,7 +169,13 @@ impl Application for TestApplication {
         match event {
             Event::Finalized(certificate) => {
                 let epoch = certificate.epoch as usize;
-                verify_certificate(&CHAIN_ID, &self.epochs[epoch], &certificate).unwrap();
+                verify_certificate(
+                    &CHAIN_ID,
+                    Default::default(),
+                    &self.epochs[epoch],
+                    &certificate,
+                )
+                .unwrap();
                 if is_boundary(&certificate.block_id) {
                     self.current_epoch.send_modify(|start| {
                         if start.config.epoch == certificate.epoch {
@@ -294,6 +300,7 @@ impl Cluster {
         let config = ConsensusConfig {
             datagram_socket: None,
             chain_id: CHAIN_ID,
+            lineage: Default::default(),
             keys: create_keys(key_index),
             network_keys: NetworkKeys::new(&[[7; 32]]),
             listen_address: self.addresses[index],

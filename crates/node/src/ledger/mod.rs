@@ -559,7 +559,7 @@ impl Ledger {
         self.send_commit(Commit::Final(finalization.blocks)).await;
     }
 
-    /// Installs `snapshot` unless replay has reached its height meanwhile, or its branch is older.
+    /// Installs `snapshot` unless replay has reached its height meanwhile, or it contradicts the final block.
     async fn install_snapshot(&mut self, snapshot: StagedSnapshot) -> Result<(), LedgerStop> {
         let (own, other) = (
             &self.fork_choice.get_final_state().header,

@@ -379,7 +379,9 @@ impl StreamReceiver {
 
     fn accept_certificate(&mut self, certificate: Certificate) {
         let epoch: Arc<EpochConfig> = self.progress.borrow().epoch.clone();
-        if let Err(error) = verify_certificate(&self.chain_id, &epoch, &certificate) {
+        let incarnation =
+            (self.network.get_lineage()).get_vote_incarnation(&epoch, certificate.view);
+        if let Err(error) = verify_certificate(&self.chain_id, incarnation, &epoch, &certificate) {
             return debug!(%error, "dropped a certificate from the relay parent");
         }
         self.ledger

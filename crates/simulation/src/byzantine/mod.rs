@@ -61,6 +61,7 @@ impl ByzantineProducer {
         let config = ConsensusConfig {
             datagram_socket: None,
             chain_id: checker.lock().chain.id(),
+            lineage: Default::default(),
             keys: derive_producer_keys(&machine.name),
             network_keys: NetworkKeys::new(&[[7; 32]]),
             listen_address: Machine::get_address(machine.index, MESH_PORT),
@@ -108,7 +109,8 @@ impl ByzantineProducer {
         let scheme = mesh
             .join_producer_set(&self.config, &epoch)
             .unwrap()
-            .expect("Byzantine producers vote in every epoch");
+            .expect("Byzantine producers vote in every epoch")
+            .latest;
         let (vote_sender, mut votes) = mesh.votes.open_epoch(epoch.epoch, None).await;
         let (_, mut certificates) = mesh.certificates.open_epoch(epoch.epoch, None).await;
         let control_sender = ControlSender {

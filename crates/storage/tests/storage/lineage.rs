@@ -289,6 +289,13 @@ fn headers_votes_and_seeds_carry_the_incarnation_from_version_5_on() {
         );
         assert_eq!(header.seed() != lost.block.header.seed(), has_incarnations);
         assert_eq!(decode::<FinalBlock>(&encode(&next)).unwrap(), next);
+        let verdict = meterchain_crypto::verify_certificate(
+            &original.anchor.chain_id,
+            header.incarnation,
+            &original.anchor.epoch,
+            lost.certificate.as_ref().unwrap(),
+        );
+        assert_eq!(verdict.is_err(), has_incarnations);
         assert_eq!(live.apply_block(&lost.block).is_err(), has_incarnations);
         offline.apply_block(&next.block).unwrap();
     }

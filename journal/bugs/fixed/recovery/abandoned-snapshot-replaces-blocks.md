@@ -13,5 +13,5 @@ snapshot is installed. The node keeps its blocks and saves the evidence.
 
 **Cost.** Such a node now stops its peers, as one with a complete history already did.
 
-**Test.** `snapshot_sync::snapshot_of_a_longer_abandoned_branch_replaces_no_final_block` and
+**Test.** `snapshot_sync::snapshot_of_a_longer_conflicting_branch_replaces_no_final_block` and
 `higher_block_with_an_earlier_slot_conflicts`.
