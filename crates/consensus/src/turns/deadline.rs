@@ -47,6 +47,8 @@ struct Turn {
     age: Duration,
     /// Set if the leader's reputation ends the view at once.
     skip_reason: Option<SkipReason>,
+    /// Whether no quorum was reachable at some tick, so that the turn says nothing about its leader.
+    has_lost_quorum: bool,
     /// Why and when this producer gave the view up.
     expiry: Option<(SkipReason, SystemTime)>,
 }
@@ -105,7 +107,9 @@ impl TurnMonitor {
             return None;
         }
         let can_blame_peers = is_long || !self.is_rotation_lost();
-        let is_silent = |index| can_blame_peers && self.liveness.is_silent(index);
+        // Otherwise no nullification can form, or the block itself fills this producer's link.
+        let is_silence_decisive = can_blame_peers && self.is_quorum_reachable();
+        let is_silent = |index| is_silence_decisive && self.liveness.is_silent(index);
         let start_timeout =
             BUILD_START_TIMEOUT + self.quorum_round_trip + (usual_duration - SLOT) / 2;
         let has_started = record.has_build || record.has_proposal;
@@ -140,6 +144,14 @@ impl TurnMonitor {
         }
     }
 
+    fn is_quorum_reachable(&self) -> bool {
+        let indexes = 0..self.epoch.producers.len();
+        indexes
+            .filter(|index| self.liveness.is_silent(*index))
+            .count()
+            <= self.fault_bound
+    }
+
     /// Returns whether every producer has led a view since the last finalization. The leaders are
     /// then not to blame: none is skipped, views last a slot, and only long ones end for silence.
     fn is_rotation_lost(&self) -> bool {
@@ -159,7 +171,9 @@ impl TurnMonitor {
     /// Counts one [`STATUS_INTERVAL`].
     pub fn advance_tick(&mut self) {
         self.liveness.advance_tick();
+        let is_quorum_reachable = self.is_quorum_reachable();
         if let Some(turn) = &mut self.turn {
+            turn.has_lost_quorum |= !is_quorum_reachable;
             turn.age += STATUS_INTERVAL;
         }
     }
@@ -183,7 +197,7 @@ impl TurnMonitor {
             return;
         };
         let skip_reason = self.find_skip_reason(view, now);
-        if let Some(turn) = self.turn.take() {
+        if let Some(turn) = self.turn.take().filter(|turn| !turn.has_lost_quorum) {
             self.rate_turn(&turn, now);
         }
         self.views.retain(|&other, _| other + VIEW_WINDOW >= view);
@@ -194,6 +208,7 @@ impl TurnMonitor {
             entry_time: now,
             age: Duration::ZERO,
             skip_reason,
+            has_lost_quorum: false,
             expiry: None,
         });
     }

@@ -132,7 +132,7 @@ impl Fixture {
 #[test]
 fn leader_that_sends_bytes_keeps_its_view_until_the_timeout() {
     let mut fixture = Fixture::new();
-    fixture.silent_indexes = Vec::from_iter(0..7);
+    fixture.silent_indexes = Vec::from_iter(0..6);
     fixture.advance_ticks(MAX_PRODUCER_PAUSE.div_duration_f64(STATUS_INTERVAL) as usize + 1);
     assert_eq!(fixture.monitor.find_expiry(), None);
     fixture.silent_indexes.remove(0);
@@ -171,8 +171,20 @@ fn consecutive_silent_leaders_cost_one_timeout_and_a_closed_connection_none() {
         [(); 6].map(|()| fixture.nullify_view()),
         [500, 0, 0, 0, 0, 0]
     );
+    fixture.monitor.liveness.record_bytes(0);
     fixture.monitor.liveness.record_closed_connection(6);
     assert_eq!(fixture.wait_for_expiry(), (0, SkipReason::Unreachable));
+}
+
+#[test]
+fn silence_of_more_than_f_producers_ends_no_view_and_costs_the_leader_no_turn() {
+    let mut fixture = Fixture::new();
+    fixture.silent_indexes = Vec::from_iter(0..7);
+    fixture.advance_ticks(100);
+    assert_eq!(fixture.monitor.find_expiry(), None);
+    fixture.silent_indexes.clear();
+    fixture.finalize_view(&[]);
+    assert_eq!(fixture.count_turns(2, |_| Vec::new()), [2; PRODUCER_COUNT]);
 }
 
 #[test]
