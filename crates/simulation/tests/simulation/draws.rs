@@ -124,10 +124,9 @@ fn burst_of_later_calls_on_a_thin_link_cancels_no_draw() {
     check_draws(&create_scenario(&[link], &calls, 3_000));
 }
 
-/// The block fills the voters' links, so that they appear silent to each other.
+/// The block fills the voters' links, so that they can appear silent to each other.
 #[test]
-#[should_panic(expected = "cancelled draws")]
-fn known_issue_burst_between_regions_cancels_no_draw() {
+fn burst_between_regions_cancels_no_draw() {
     let conditions = [
         SlowLink {
             kbit_per_second: 100_000,
@@ -145,8 +144,7 @@ fn known_issue_burst_between_regions_cancels_no_draw() {
 }
 
 #[test]
-#[should_panic(expected = "cancelled draws")]
-fn known_issue_large_receipt_on_thin_downlinks_cancels_no_draw() {
+fn large_receipt_on_thin_downlinks_cancels_no_draw() {
     let flip = Flip(LosingPath::with_events(240_000));
     let mut scenario = create_scenario(&[BlockedDatagrams], &[flip], 8_000);
     let link = SlowLink {

@@ -316,7 +316,12 @@ fn draft_for_another_parent_is_never_streamed() {
     (1..=6_u64).into_par_iter().for_each(|seed| {
         let discarded_counts = (0..4).map(|index| {
             let mut scenario = Scenario::new(seed, 4, 7_000);
-            scenario.add_fault(3_490, 1_000, [index, (index + 1) % 4], Fault::Pause);
+            scenario.add_fault(
+                3_490,
+                1_000,
+                [index, (index + 1) % 4],
+                Fault::Crash(DiskFault::Kill),
+            );
             run_checked(&scenario).get_count("node.discarded_drafts")
         });
         assert!(discarded_counts.sum::<u64>() >= 1, "seed {seed}");
