@@ -1,6 +1,6 @@
 # Degraded producers
 
-> Skipping slow, distant and frozen leaders. Its median rule for clocks is **superseded** by [network-keys-and-clocks](../network/network-keys-and-clocks.md).
+> Skipping slow, distant and frozen leaders. Its beacons are **superseded** by [view-deadline](view-deadline.md). Its median rule for clocks is **superseded** by [network-keys-and-clocks](../network/network-keys-and-clocks.md).
 
 ## Problem
 
