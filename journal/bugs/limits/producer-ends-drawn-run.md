@@ -19,4 +19,7 @@ outcome adds only a bill, which stays within the ceiling of the fuel or the reso
 Making it free would let a player use each leader's time limit for nothing. A game takes this power from the producer
 of the first block by [revealing later](../../../docs/guide/contracts.md#randomness).
 
-**Test.** `known_issue_producer_ends_a_fast_run_after_its_draw` is expected to fail.
+**Protocol version 5** takes the second branch: honest leaders no longer end such a run, so `time_exceeded` is invalid there within a
+reservation. A dishonest producer can still leave the transaction out, or end it at a safepoint before its draw.
+
+**Test.** `no_producer_may_end_an_action_within_its_reservation_after_its_draw`.

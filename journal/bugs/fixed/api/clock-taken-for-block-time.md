@@ -3,7 +3,7 @@
 **Found by** a tester of clocks, by reading. Block time stays ahead after [an undone step](../consensus/undone-clock-step-halts-chain.md).
 
 **Symptoms.** `finality_latency_seconds` recorded 0 for every block, so its alert could not fire. A restarted producer counted
-calls from before its start as compiled by every voter, which can [cost a view](../../open/leader-only-caches.md). The first was
+calls from before its start as compiled by every voter, which can [cost a view](../draws/leader-only-caches.md). The first was
 reproduced on real nodes. The second needs over 1,024 contracts or 16 MiB of modules to show there, and was not.
 
 **Cause.** Both compared a block's time with the local wall clock.

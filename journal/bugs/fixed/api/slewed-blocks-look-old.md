@@ -24,7 +24,7 @@ producer and a follower, with four real producers and block time 97 s ahead, fro
 **Elsewhere.** [The archive](../recovery/live-branch-needs-clock.md) and [the Rust client](../clients/rust-client-time-drifts.md) also
 took the clock for block time. By reading, three uses remain while block time is ahead: `finality_latency_seconds` is 0,
 a follower times its forwarding by the wrong part of the slot, and a restarted producer counts the calls that it replays
-as [compiled by every voter](../../open/leader-only-caches.md). The first and the last were [fixed later](clock-taken-for-block-time.md).
+as [compiled by every voter](../draws/leader-only-caches.md). The first and the last were [fixed later](clock-taken-for-block-time.md).
 
 **Test.** `new_blocks_are_not_old_while_block_time_returns_to_the_clocks`. It replaces an expected failure that
 required the producers' bound never to go back.

@@ -12,6 +12,6 @@ is cancelled. The tester's player then caused three stalls of 4.1 s in about thr
 
 **Cost.** A run may wait for 1.5 s instead of 4 s after its draw, so 25 reads of 150 ms and 500 of 5 ms
 moved from `slow_reads_do_not_cancel_a_draw` to the expected failure. The stall is still longer than in release 0.3.0, and
-[still cancels the block's draws](../../open/leader-only-caches.md).
+[still cancels the block's draws](leader-only-caches.md).
 
 **Tests.** `views_between_two_final_blocks_share_one_limit` and `only_a_repeated_long_wait_of_a_replay_suspends_an_action`.

@@ -49,7 +49,7 @@ each row, and a loss followed six dependent cold rows. A limit of 12 s for a vie
 | 200 ms, except on one producer | 4 s | | 188, 212, 0 |
 | 10 ms, two rows, 5,000 flips by 250 players at once | 4 s | | 2,541, 2,459, 0 |
 
-[Longer waits still cancel a draw](../../open/wait-outlasts-extension.md).
+[Longer waits still cancel a draw](wait-outlasts-extension.md).
 
 **Cost.** Slow draws make blocks late for everybody: at 150 ms, another player's median was 1.4 s instead of 0.9 s.
 A leader whose disk hangs costs about 3.3 s instead of 0.7 s. A faulty leader can hold its view for 4 s, and then loses

@@ -10,7 +10,7 @@ leaders that had not restarted timed calls on native code.
 **Fix.** A start compiles up to 1,024 contracts with 16 MiB of modules, in their active and pending versions, and
 replayed deployments are compiled too. Letting shared code expire was considered: it leaves the same gap for as long
 as the expiry takes, and delays each long call of a rarely used contract by a rotation. [A gap
-remains](../../open/leader-only-caches.md).
+remains](leader-only-caches.md).
 
 A node that installs a snapshot does the same (`node_compiles_the_contracts_of_a_snapshot_before_any_call`).
 

@@ -3,7 +3,7 @@
 **Found by** a tester of throttling. Three of four producers had 0.25 cores, and one account kept six draws of 200 million
 fuel pending. Other players' empty calls had a median of 0.69 to 0.73 s, against 0.32 s on release 0.3.0.
 
-**Cause.** A regression of [5e5864c](../../open/cpu-limit-cancels-loss.md). Any run that has drawn and used over 16 ms can extend
+**Cause.** A regression of [5e5864c](../draws/cpu-limit-cancels-loss.md). Any run that has drawn and used over 16 ms can extend
 its view, but `SlowDraws` booked only waits for the disk.
 
 **Fix.** Such a run's real time is added to the debts of its sender and its contract if it was stopped for longer than it

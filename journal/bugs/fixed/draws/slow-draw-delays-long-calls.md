@@ -1,8 +1,6 @@
 # Between distant producers, a slow draw delays the long calls of other little-used actions
 
-Status: open.
-
-It remains of [the starvation that a tester of the core found](../fixed/scheduling/slow-call-starves-long-calls.md), whose file has the bounds.
+It remains of [the starvation that a tester of the core found](../scheduling/slow-call-starves-long-calls.md), whose file has the bounds.
 
 **Cause.** A leader whose turn starts late can run a long call only by risking a late block, and it stops doing so after one such block.
 
@@ -18,4 +16,8 @@ it. A trial with another seed does not separate them: a contract that is slow fo
 the trials, and the group can send any number of calls. A leader that runs the honest call at once so gives the group
 a late block for each new contract.
 
-**Test.** `known_issue_slow_draw_delays_no_other_draw_at_a_distant_leader`.
+**Fix.** See [no time stop after a draw](../../../decisions/scheduling/no-time-stop-after-a-draw.md). A draw that overruns its leader's plan now puts its own contract in debt, and withdraws no trust from other draws. The argument above
+still holds, but its price changed: under protocol version 5, a new contract's slow draw is bounded by its draw limit, and a group's share by a common debt.
+A contract without a limit, which the operator trusts, still delays other long draws at distant leaders, as does a group while the common debt is exceeded.
+
+**Test.** `slow_draw_within_the_default_limit_delays_no_other_draw_at_a_distant_leader`.

@@ -1,7 +1,5 @@
 # On producers with a CPU limit, a long losing path costs its view, so the player draws again
 
-Status: open.
-
 **Found by** a tester of the guards. With four producers at 0.25 cores, a coin flip whose losing path used a reservation of
 200 million fuel won 119 of 120 flips, and 79 of 80 on release 0.3.0. At 0.5 cores, or with 90 million fuel, no bias showed.
 
@@ -23,17 +21,15 @@ the bug, and gave these counts in two runs of 50 flips each. They include draws 
 | Once it has used 4 ms | 3, 1 | 26, 29 |
 | From the draw on (chosen) | 1, 2 | 28, 25 |
 
-A node that has not detected a limit now [waits for 4 ms](request-prolongs-failover.md).
+A node that has not detected a limit now [waits for 4 ms](../../open/request-prolongs-failover.md).
 
-**What remains.** A run with a smaller reservation has no extension in its first 16 ms. A stop can also come before the
+**What remained.** A run with a smaller reservation has no extension in its first 16 ms. A stop can also come before the
 request has left, or last for over 1 s. Extending every view with a draw would make nearly every failover take 1 s.
 On a busy machine at 0.1 cores, a losing path of 80 ms stalled finality for over 4 s, the longest extension. It won 42 of 44 flips
 with that threshold of 4 ms. Without it, it won 9 of 20, 15 of 17, and at 0.06 cores 59 of 59.
 
 **Cost.** Such a run makes its block late instead. A leader that crashes after one is skipped up to a second later.
 
-**Test.** `long_run_within_its_limit_reports_a_delay_only_after_a_draw`, `long_run_requests_an_extension_at_once` and
-`recent_request_of_the_leader_extends_a_view_that_starts_after_it`.
-`known_issue_draw_with_a_smaller_reservation_extends_its_view_before_16_ms` is expected to fail. It replaces a test that
-counted any lost view of a devnet. A version of that which counted only a draw's silent view missed the bug in one of ten
-runs at 0.04 cores, so it could not be an expected failure.
+**Fix.** See [no time stop after a draw](../../../decisions/scheduling/no-time-stop-after-a-draw.md). A leader that is alive keeps its view, whatever its runs take, so it requests nothing and detects no limit.
+
+**Tests.** `slow_code_does_not_cancel_a_draw` and the simulation's `cpu_limit_cancels_no_draw`.

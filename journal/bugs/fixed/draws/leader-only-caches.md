@@ -1,7 +1,5 @@
 # Rows or code that only a leader has cached can cost it its view
 
-Status: open.
-
 **Found by** a review of the code.
 
 **Symptom.** A lost view cancels its draws, and a call that follows a draw can be slow only after a loss. If over a
@@ -20,7 +18,7 @@ still lose the view. Marking the pages that blocks have used would still admit s
 where any valid call must be able to finish. Compiling more at a start only moves the limit, since 16 MiB of modules
 about fill the code cache. None was adopted.
 
-Voters [extend the view](../fixed/draws/slow-disk-cancels-loss.md) while they replay, which covers shorter calls, and as leaders
+Voters [extend the view](slow-disk-cancels-loss.md) while they replay, which covers shorter calls, and as leaders
 they postpone an action that has kept them waiting for the disk. The leader with the cache does not learn of that, and
 only loses five turns. Two of four producers were restarted on a busy machine, with over 16 MiB of modules, and after each
 loss a player ran 1.5 billion fuel in a contract that they had not compiled:
@@ -28,8 +26,12 @@ loss a player ran 1.5 billion fuel in a contract that they had not compiled:
 | Extension | Wins | Losses | Cancelled |
 |---|---|---|---|
 | None | 54 | 22 | 24 |
-| Up to 12 s, which [stalled the chain](../fixed/draws/extension-stalls-chain.md) | 177 | 225 | 0 |
+| Up to 12 s, which [stalled the chain](extension-stalls-chain.md) | 177 | 225 | 0 |
 | Up to 4 s (chosen) | 172 | 218 | 10 |
 
-**Test.** `known_issue_light_run_reads_any_number_of_keys_that_its_leader_has_cached` and
-`known_issue_start_leaves_a_contract_of_a_large_chain_uncompiled` are expected to fail.
+**Fix.** See [no time stop after a draw](../../../decisions/scheduling/no-time-stop-after-a-draw.md). A view waits for its voters for up to 20 s. After a draw, the draw limit bounds the keys and the modules that a voter can have to load.
+A leader still times other calls with its own caches, so rows that only it has cached make its block late. Sizing the leader's
+limits for its voters' caches was rejected again: it would either cut the throughput of actions with many keys, or leave the same gap to a group.
+
+**Test.** The simulation's `slow_reads_of_some_producers_cancel_no_draw`. It replaces two tests that asserted a leader's estimate and
+the number of contracts compiled at a start, and not the fate of a draw.
