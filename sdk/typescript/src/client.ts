@@ -1,3 +1,4 @@
+import { concatBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 
 import { adoptRowTypes } from "./abi/appended-fields.js";
@@ -34,6 +35,7 @@ import type {
   JsonAction,
   NodeStatus,
   OwedCall,
+  OwedCallPage,
   Proof,
   Receipt,
   SignedTransaction,
@@ -227,28 +229,43 @@ export class Client {
     });
   }
 
-  /** Yields the calls after a draw that have failed and not succeeded since, by the contract that owes them or by player. */
+  /**
+   * Yields the calls after a draw that have failed and not succeeded since, by the contract that owes them or by player.
+   * It ends with `history_unavailable` if no node can describe further ones, whose ids are in `details.ids`.
+   */
   async *listOwedCalls({
     debtor,
     sender,
   }: { debtor?: string; sender?: string } = {}): AsyncGenerator<OwedCall> {
     let cursor: string | null | undefined;
+    const ids: string[] = [];
     while (cursor !== null) {
-      const page: { calls: OwedCall[]; next_cursor: string | null } = await this.#transport.requestAnyNode({
-        path: "v1/owed-calls",
-        query: { debtor, sender, cursor },
-      });
+      const page: OwedCallPage = await this.#transport.requestAnyNode<OwedCallPage>(
+        { path: "v1/owed-calls", query: { debtor, sender, cursor } },
+        // A node with a longer history describes more.
+        { getFirstHeight: ({ undescribed_ids = [] }) => undescribed_ids.length },
+      );
       yield* page.calls;
+      ids.push(...(page.undescribed_ids ?? []));
       cursor = page.next_cursor;
     }
+    if (ids.length === 0) return;
+    const message = `no node has the blocks of ${ids.length} further owed calls`;
+    throw new ApiError({ code: "history_unavailable", message, retryable: false, details: { ids } });
   }
 
   /** Runs an owed call again, at `signer`'s cost. It succeeds at most once; later retries throw `call_not_owed`. */
   async retryCall(signer: Signer, id: string, options?: SendOptions): Promise<Receipt> {
-    const encodedArgs = parseValue(CALL_ID_TYPE, id, "id");
+    const idBytes = parseValue(CALL_ID_TYPE, id, "id");
+    const { proof } = await this.getCall(id).catch((error: unknown): Pick<CallInfo, "proof"> => {
+      // The simulation reports a call that is not owed.
+      if (error instanceof ApiError && !error.retryable) return {};
+      throw error;
+    });
+    const encodedArgs = concatBytes(idBytes, hex.decode(proof ?? ""));
     return this.sendAction(
       signer,
-      { contract: "system", action: "retry_call", args: { id }, encodedArgs },
+      { contract: "system", action: "retry_call", args: { id, proof }, encodedArgs },
       options,
     );
   }

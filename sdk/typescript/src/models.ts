@@ -76,6 +76,7 @@ export type CallInfo = Schemas["CallInfo"];
 export type CallReceipt = Schemas["CallReceipt"];
 export type FailedCall = Schemas["FailedCall"];
 export type OwedCall = Schemas["OwedCall"];
+export type OwedCallPage = Schemas["OwedCallPage"];
 
 export type AccountTotals = Schemas["AccountTotals"];
 

@@ -1,9 +1,10 @@
 /** Late, cached, very large and incomplete answers to reads. */
 
-import type { Abi, Receipt } from "@meterchain/client";
+import { type Abi, decodeTransaction, type Receipt } from "@meterchain/client";
 import { expect, test } from "vitest";
 
-import { createClient, createError, ScriptedNode } from "./scripted-node.js";
+import { collectItems } from "./devnet.js";
+import { createClient, createError, EXECUTED, PLAYER, ScriptedNode } from "./scripted-node.js";
 
 const ABI: Abi = {
   version: 1,
@@ -87,4 +88,23 @@ test("events that a very large response has in hex are decoded", async () => {
       EVENT.data,
       EVENT.data,
     ]);
+});
+
+test("owed calls come from the node that describes all, and an incomplete list is an error", async () => {
+  const [pruned, complete] = [
+    new ScriptedNode({ fields: { calls: [], undescribed_ids: ["ab"] } }),
+    new ScriptedNode({ fields: { calls: [{ id: "ab" }] } }),
+  ];
+  expect(await collectItems(createClient([pruned, complete]).listOwedCalls())).toEqual([{ id: "ab" }]);
+  await expect(collectItems(createClient([pruned]).listOwedCalls())).rejects.toMatchObject({
+    code: "history_unavailable",
+    details: { ids: ["ab"] },
+  });
+});
+
+test("the retry of an owed call carries its proof", async () => {
+  const node = new ScriptedNode({ result: EXECUTED, fields: { proof: "0708" } });
+  await createClient([node]).retryCall(PLAYER, "01".repeat(33));
+  const { args } = decodeTransaction({ transaction: node.submissions[0] ?? "" });
+  expect([...args]).toEqual([...Array<number>(33).fill(1), 7, 8]);
 });

@@ -1,4 +1,4 @@
-import type { OwedCall } from "@meterchain/client";
+import { ApiError, type OwedCall } from "@meterchain/client";
 
 import { client } from "./client.js";
 
@@ -8,6 +8,11 @@ export async function loadOwedCalls(
   limit: number,
 ): Promise<OwedCall[]> {
   const calls = [];
-  for await (const call of client.listOwedCalls(filter)) if (calls.push(call) >= limit) break;
+  try {
+    for await (const call of client.listOwedCalls(filter)) if (calls.push(call) >= limit) break;
+  } catch (error) {
+    // The calls that no node can describe are reported once the others are paid.
+    if (!(error instanceof ApiError && error.code === "history_unavailable" && calls.length > 0)) throw error;
+  }
   return calls;
 }
