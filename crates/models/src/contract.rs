@@ -24,6 +24,10 @@ pub struct ContractInfo {
     pub versions: Vec<Deployment>,
     /// Whether its calls are refused. Its tables stay readable.
     pub is_paused: bool,
+    /// The most fuel that it can reserve for a draw. Absent if it has no limit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = schema::Decimal, required = false)]
+    pub draw_limit_fuel: Option<String>,
     /// What counts against the quota.
     #[serde(with = "decimal")]
     #[schema(value_type = schema::Decimal)]

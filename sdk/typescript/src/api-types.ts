@@ -408,6 +408,8 @@ export interface components {
     /** @description The response of `GET /v1/contracts/{name}`. */
     ContractInfo: {
       code_hash: components["schemas"]["Hash"] | null;
+      /** @description The most fuel that it can reserve for a draw. Absent if it has no limit. */
+      draw_limit_fuel?: components["schemas"]["Decimal"];
       /**
        * Format: uint64
        * @description The height that the answer was read at.

@@ -271,9 +271,12 @@ export class Client {
   }
 
   async getContractInfo(name: string): Promise<ContractInfo> {
-    const info = await this.#transport.requestAnyNode<Json<ContractInfo>>({ path: getContractPath(name) });
+    const { draw_limit_fuel, ...info } = await this.#transport.requestAnyNode<Json<ContractInfo>>({
+      path: getContractPath(name),
+    });
     return {
       ...info,
+      ...(draw_limit_fuel !== undefined && { draw_limit_fuel: BigInt(draw_limit_fuel) }),
       storage_used_bytes: BigInt(info.storage_used_bytes),
       storage_quota_bytes: BigInt(info.storage_quota_bytes),
     };

@@ -44,6 +44,11 @@ fn delegates_create_ban_and_pause_within_their_role() {
     let row = devnet.get_json("p0", "/v1/contracts/arcade/tables/balances/rows/player1");
     assert_eq!(row["value"], "1000000000000");
     run("contract resume arcade --sender player0").expect_success();
+    run("contract set-draw-limit arcade 299999").expect_success();
+    let contract = devnet.get_json("p0", "/v1/contracts/arcade");
+    assert_eq!(contract["draw_limit_fuel"], "299999");
+    run(roll).expect_failure("draw_limit_exceeded");
+    run("contract set-draw-limit arcade 300000").expect_success();
     run(roll).expect_success();
 
     run("account ban player1 --sender player0").expect_failure("role_limit_exceeded");

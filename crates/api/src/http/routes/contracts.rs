@@ -1,7 +1,7 @@
 //! Contracts and their ABIs.
 
 use axum::response::Response;
-use meterchain_chain::records::{read_code, read_contract, read_storage_usage};
+use meterchain_chain::records::{read_code, read_contract, read_draw_limit, read_storage_usage};
 use meterchain_models::{ContractInfo, Deployment, schema};
 use meterchain_types::Name;
 use serde::Deserialize;
@@ -66,6 +66,8 @@ fn describe_contract(
             .map(|version| version.code_hash),
         versions: versions.collect(),
         is_paused: record.is_paused,
+        draw_limit_fuel: read_pinned!(scope, pinned, |state| read_draw_limit(state, &name))?
+            .map(|fuel| fuel.to_string()),
         storage_used_bytes: read_pinned!(scope, pinned, |state| read_storage_usage(state, &name))?,
         storage_quota_bytes: load_account(scope, &pinned, name)?.storage_quota_bytes,
     })
