@@ -42,19 +42,23 @@ so some of the 16 flips can expire.
 The last two rows came from a search over 200 random combinations of 4 or 7 producers, dead producers, regions, packet loss, slow syncs and
 uneven hardware, with 10 flips each:
 
-| Work after a loss | Scenarios | Cancelled losses / wins |
-|---|---|---|
-| Slow code | 43 | 44/50 |
-| Slow reads | 41 | 62/59 |
-| CPU limits | 42 | 1/2 |
-| Bytes at 100 Mbit/s | 37 | 4/0 |
-| Bytes at 20 Mbit/s | 16 | 0/0 |
-| Bytes at 10 Mbit/s | 10 | 11/15 |
-| Bytes at 5 Mbit/s | 11 | 34/21 |
+| Work after a loss | Scenarios | Cancelled losses / wins | After both fixes, at `e03a01b8` |
+|---|---|---|---|
+| Slow code | 43 | 44/50 | 2/3 |
+| Slow reads | 41 | 62/59 | 11/4 |
+| CPU limits | 42 | 1/2 | 0/1 |
+| Bytes at 100 Mbit/s | 37 | 4/0 | 0/0 |
+| Bytes at 20 Mbit/s | 16 | 0/0 | 0/0 |
+| Bytes at 10 Mbit/s | 10 | 11/15 | 1/4 |
+| Bytes at 5 Mbit/s | 11 | 34/21 | 7/3 |
 
 Equal counts come from views that were lost whatever the outcome. In the logs that we read, most were turns of a leader that was skipped for an
-earlier slow block and built all the same, because the engine asks for a block before it reports the view. That is fixed. On links, voters took each other
-for silent while the block filled their queues.
+earlier slow block and built all the same, because the engine asks for a block before it reports the view. On links, voters took each other
+for silent while the block filled their queues. Both are fixed, and the last two rows of the first table are now 0/0.
+
+Above 10 Mbit/s, four scenarios still cancel draws, all with `f` producers dead. We read the log of the worst (10/4). The others disagreed about which leader to skip,
+and with exactly a quorum left one vote to nullify loses the view. That vote precedes the draw, so it should favour no outcome, but the sample is too small to show it.
+At 5 Mbit/s, 37 of 110 final flips were losses, so that speed is not shown to be fair.
 
 ## Wrong guesses
 
