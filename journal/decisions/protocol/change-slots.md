@@ -22,9 +22,12 @@ in `account_revision.rs` for chains of version 4. Each scenario in `account_base
 | Record every creation | A batch that creates an account and sets its limits would fail, as it did with digests. Only a role's creation counts, and only against grants, so that they do not reach whoever took the name |
 
 **Digests under version 5.** Refusing them would fail the changes that are pending at the switch, and every client of
-0.4.0. Checking them against a revision that no longer advances would let them undo later changes. They get both checks:
-the frozen revision covers the time before the switch, and the slot `expiry − 600` the time after it. Such a client's
+0.4.0. They get both checks: the revision, and the slot `expiry − 600` for what that omits. Such a client's
 second change of one key or setting within about four minutes fails as stale.
+
+At first the revision stopped advancing at the switch, on the wrong assumption that nothing is signed before its lifetime
+starts. `--prepare --valid-from` does that, and an independent review lifted a later ban and a later pause with
+such files. The revision therefore advances under version 5 too.
 
 **Differences in behaviour.** A pending grant no longer fails because an unrelated setting was restricted, which was a side
 effect of a shared counter. A pending `remove_key` now fails after a renewal that was signed later.

@@ -169,22 +169,21 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
             false => self.load_account(&name)?,
         };
         let state = &mut *self.host.state;
+        let revision = read_account_revision(state, &name)?;
         if let Some(AccountBase::Digest(digest)) = base {
-            let revision = read_account_revision(state, &name)?;
             let is_current = action.is_current_base(digest, sender, &account, &revision);
             require_condition(is_current, ErrorCode::StaleAccountChange)?;
         }
+        // A digest can be signed long before its lifetime, so only the revision covers that interval.
+        if let Some(revision) = action.compute_next_revision(sender, &account, revision) {
+            state.write_record(&state_key::account_revision(&name), &revision)?;
+        }
         if !environment.rules.has_change_slots {
-            let revision = read_account_revision(state, &name)?;
-            if let Some(revision) = action.compute_next_revision(sender, &account, revision) {
-                state.write_record(&state_key::account_revision(&name), &revision)?;
-            }
             return Ok(());
         }
         let observed_slot = match base {
             Some(AccountBase::ObservedSlot(slot)) => slot,
-            // A digest can be pending when the revision stops advancing. Its signer may then have
-            // missed any change within the longest lifetime.
+            // The revision omits some changes, such as the addition of a session key that is later dropped.
             Some(AccountBase::Digest(_)) => self.expiry_slot.saturating_sub(MAX_LIFETIME_SLOTS),
             None => u64::MAX,
         };

@@ -3,7 +3,7 @@
 use meterchain_chain::MAX_ACCOUNT_KEYS;
 use meterchain_testkit::{TestChain, derive_full_key, parse_name};
 use meterchain_types::SystemAction::{self, *};
-use meterchain_types::{ErrorCode, Role, Rules};
+use meterchain_types::{ErrorCode, MAX_LIFETIME_SLOTS, Role, Rules};
 
 use crate::account_bases::{STALE, prepare_change, prepare_with_digest};
 use crate::support::{create_session_key, switch_rules};
@@ -135,6 +135,35 @@ fn digest_that_is_pending_across_the_upgrade_undoes_no_change_before_or_after_it
     add_and_remove(&mut chain, "player1");
     let error_codes = pending.map(|change| chain.run_transaction(change).error_code);
     assert_eq!(error_codes, [STALE, STALE, None]);
+}
+
+#[test]
+fn digest_undoes_no_change_from_before_its_lifetime() {
+    let (account, contract) = (parse_name("player0"), parse_name("arcade"));
+    let set_banned = |is_banned| SetBanned { account, is_banned };
+    let set_paused = |is_paused| SetPaused {
+        contract,
+        is_paused,
+    };
+    for (restriction, release) in [
+        (set_banned(true), set_banned(false)),
+        (set_paused(true), set_paused(false)),
+    ] {
+        for (is_overtaken, expected) in [(false, None), (true, STALE)] {
+            let mut chain = TestChain::with_rules(Rules::V4);
+            execute_action(&mut chain, "operator", &restriction);
+            let mut prepared = prepare_with_digest(&chain, "operator", &release);
+            switch_rules(&mut chain, Rules::LATEST);
+            if is_overtaken {
+                execute_action(&mut chain, "operator", &release);
+                execute_action(&mut chain, "operator", &restriction);
+            }
+            // As with `--valid-from`, the lifetime starts after those changes.
+            prepared.expiry_slot = chain.head.header.slot + 1 + MAX_LIFETIME_SLOTS;
+            let error_code = chain.run_transaction(prepared).error_code;
+            assert_eq!(error_code, expected, "{release:?}");
+        }
+    }
 }
 
 #[test]

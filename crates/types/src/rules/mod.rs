@@ -51,7 +51,7 @@ pub struct Rules {
     pub has_incarnations: bool,
     /// Whether a change of an account can have a [`base`](crate::SystemRequest::base).
     pub has_account_bases: bool,
-    /// Whether accounts have [`ChangeSlots`](crate::ChangeSlots), and their revisions no longer advance.
+    /// Whether accounts have [`ChangeSlots`](crate::ChangeSlots).
     pub has_change_slots: bool,
     /// Whether a key beyond an account's limit fails as `too_many_keys`.
     pub has_key_limit_error: bool,
