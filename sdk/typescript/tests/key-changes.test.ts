@@ -57,7 +57,7 @@ describe.each([4, 5])("at protocol version %i", (protocolVersion) => {
     await client.sendAction(operator, createSetKeysAction("player2", keys, 1));
     expect(await client.getAccount("player2")).toMatchObject({
       keys,
-      recovery_count: protocolVersion === 4 ? 2 : 0,
+      recovery_count: 2,
     });
   });
 

@@ -113,6 +113,7 @@ test("a repeated action takes no simulation, also with other names, amounts and 
 /** Returns a player whose client has seen a small allowance, which has been raised since. */
 async function connectUnderestimatingPlayer(name: string, action: string, args: object) {
   await deployWorker(`${name}_game`);
+  await devnet.runCommand(`contract set-draw-limit ${name}_game 400000000`);
   await devnet.runCommand(`account create ${name} --allowance-us ${SMALL_ALLOWANCE_US}`);
   const connection = await connectPlayer(name);
   const worker = await connection.client.loadContract(`${name}_game`);
