@@ -39,6 +39,8 @@ Removing the stops alone is worse. In a prototype, one player's flip then stoppe
 - Treating every draw over half a slot as a stall put contracts in debt whose runs were within the leader's plan, and let other calls of them expire.
   A stall is now a run over its plan, or one that makes any block a quarter of a slot late.
 - Withdrawing all trust from a contract in debt also held back its calls without a draw. It now only shortens the time for draws.
+- With one debt for a contract, a game that read 520 rows of 0.2 ms after a loss was held back like an attacker: 2 of 12 flips expired, although no block was late.
+  A contract whose stalls fit in a block now keeps drawing at the start of a slot.
 - A leader's workers could not cancel a run that had drawn and taken 16 ms. With no other stop, an obsolete run could occupy a worker for half a second that no debt counted.
 - The first tests of the debts advanced the clock at each reading. Every run then passed the light limit before its draw, so they never reached the light lane. They now advance it with the fuel.
 - Counting cold keys at the minimum disk's speed, to protect voters from a leader's caches, was dropped before it was built. See [leader-only-caches](../../bugs/fixed/draws/leader-only-caches.md).
@@ -53,11 +55,15 @@ Four producers shared four cores, on a machine whose load average was 22 to 61 o
 | 380 million loads | 11 of 11 losses ended | Refused before the draw | | |
 | 13.8 million loads, near the largest accepted size | | 12, 12 | 0, 0 | 0.64 s |
 | 40 reads of 50 ms | 13 of 14 losses ended | 10, 14; again 8, 16 | 1, 0; again 2, 1 | 2.95 s |
+| The same on protocol version 4 | | 7, 17 | 0, 0 | 2.6 s |
+| 15 million fuel of arithmetic, at 0.04 cores; 380 million are refused | No leak | 47, 50 | 0, 0 | 0.75 s |
 | A later call of 380 million fuel, at 0.04 cores | 3, 0 lost | 17, 24 | 1, 0 | 3.6 s |
 | A later call of 20 million loads, at 0.1 cores | 7, 0 lost | 38, 28 | 0, 0 | 4.8 s |
+| 380 million loads, with a raised limit | 11 of 11 losses ended | 0, 1. The debt then held back 5 flips | 1, 0 | 15.3 s |
+| 13.8 million loads, at 0.5 cores | | 7, 7 | 1, 0 | 4.1 s |
 | 13.8 million loads, at 0.1 cores | 12, 1 lost, with 20 million | 2, 0, and 4 without a receipt | 4, 3 | 76 s |
 
-The views that were lost with slow reads followed a slow block. In the one that was traced, the leader was still replaying that block and had run nothing.
+The probe counts a view as lost whether or not its leader ran the flip. In the two that were traced, with slow reads and with the raised limit, the leader had not started its block, because it was still replaying a slow one.
 The last row is far below the minimum hardware, and is not fair: a losing run took 31 s, which is over 200 ns of CPU time for each load. The devnet's throttle
 stops a process every 2 ms, which probably empties its caches.
 
@@ -75,11 +81,11 @@ and 50 contracts together delay blocks by under 30 s in ten minutes (`crates/mem
 
 | File | Lines before | Lines after | Constants before | Constants after |
 |---|---|---|---|---|
-| `metering/watchdog.rs`, and now `time_limit.rs` | 560 | 513 | 13 | 5 |
+| `metering/watchdog.rs`, and now `time_limit.rs` | 560 | 511 | 13 | 5 |
 | `metering/recorder.rs` | 255 | 245 | 3 | 3 |
-| `leader/cost/slow_draws.rs` and `cpu_limit.rs`, now `stall_debts.rs` | 266 | 113 | 5, and 4 rates and limits | 4, and 8 rates and limits |
-| `leader/scheduler/{mod,limits,batch}.rs` | 868 | 844 | 20 | 19 |
-| All | 1,949 | 1,715 | 45 | 39 |
+| `leader/cost/slow_draws.rs` and `cpu_limit.rs`, now `stall_debts.rs` | 266 | 131 | 5, and 4 rates and limits | 5, and 10 rates and limits |
+| `leader/scheduler/{mod,limits,batch}.rs` | 868 | 846 | 20 | 19 |
+| All | 1,949 | 1,733 | 45 | 42 |
 
 The watchdog shrank less than expected, because most of it measures a run and limits it before its draw. No remaining constant decides whether a draw within its reservation stands.
 The draw limit added about 170 lines and 2 constants.

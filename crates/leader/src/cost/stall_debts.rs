@@ -17,6 +17,8 @@ use super::{ActionKey, get_action_key};
 const SLOT_NS: u64 = SLOT.as_nanos() as u64;
 /// After a longer run and its replay, even a block that starts with it is a quarter of a slot late.
 const MAX_PLANNED_NS: u64 = SLOT_NS / 8 * 5;
+/// A shorter run and its replay fit in a block that starts with it.
+const MAX_TIMELY_NS: u64 = SLOT_NS / 5 * 2;
 /// Any debt is repaid within ten minutes.
 const MAX_DEBT_BLOCK_COUNT: u64 = 1_200;
 
@@ -53,9 +55,11 @@ impl<K: Eq + Hash, const DIVISOR: u64, const FREE_SLOTS: u64> Debts<K, DIVISOR, 
 /// Each entry took over 32 ms of real time, which bounds their number.
 #[derive(Default)]
 pub(crate) struct StallDebts {
-    /// These two make a leader plan for the slowest code, which prevents stalls on minimum hardware.
+    /// These three make a leader plan for the slowest code, which prevents stalls on minimum hardware.
     /// One contract so stays out of the other players' p99.
     contracts: Debts<Name, 400, 0>,
+    /// The part that applies at the start of a slot too, for stalls above [`MAX_TIMELY_NS`].
+    late_contracts: Debts<Name, 400, 0>,
     chain: Debts<(), 25, 2>,
     /// These two postpone calls, which bounds the stalls on slower hardware.
     actions: Debts<ActionKey, 2, 4>,
@@ -69,11 +73,17 @@ impl StallDebts {
             let allowance_ns = compute_draw_allowance_ns(cost.draw_fuel, assumes_slowest_code);
             cost.draw_ns <= allowance_ns.min(MAX_PLANNED_NS)
         };
-        if is_planned(false) || is_planned(self.is_contract_slow(&transaction.contract)) {
+        if is_planned(false) {
             return false;
         }
         // The voters repeat the run after its leader, and a late block delays a slot's transactions.
         let delay_ns = (cost.draw_ns.saturating_mul(2)).max(SLOT_NS);
+        if cost.draw_ns > MAX_TIMELY_NS {
+            (self.late_contracts).add_delay(transaction.contract, delay_ns);
+        }
+        if is_planned(self.is_contract_slow(&transaction.contract)) {
+            return false;
+        }
         self.contracts.add_delay(transaction.contract, delay_ns);
         self.chain.add_delay((), delay_ns);
         let key = get_action_key(transaction);
@@ -84,12 +94,19 @@ impl StallDebts {
 
     /// Returns whether the draws of `contract` are planned as the slowest code.
     pub fn is_contract_slow(&self, contract: &Name) -> bool {
-        self.contracts.is_exceeded(contract)
+        self.contracts.is_exceeded(contract) || self.late_contracts.is_exceeded(contract)
     }
 
-    /// Returns the contracts for which [`Self::is_contract_slow`] is true.
-    pub fn list_slow_contracts(&self) -> BTreeSet<Name> {
-        self.contracts.0.keys().copied().collect()
+    /// Returns the contracts for which [`Self::is_contract_slow`] is true. For a heavy run at the start
+    /// of a slot, it omits those whose stalls would have fitted there.
+    pub fn list_slow_contracts(&self, is_slot_start: bool) -> BTreeSet<Name> {
+        let others = self.contracts.0.keys().filter(|_| !is_slot_start);
+        self.late_contracts
+            .0
+            .keys()
+            .chain(others)
+            .copied()
+            .collect()
     }
 
     /// Returns whether that applies to all contracts, except in the light runs of proven actions.
@@ -106,6 +123,7 @@ impl StallDebts {
     /// Counts one final block.
     pub fn apply_block(&mut self) {
         self.contracts.apply_block();
+        self.late_contracts.apply_block();
         self.chain.apply_block();
         self.actions.apply_block();
         self.senders.apply_block();

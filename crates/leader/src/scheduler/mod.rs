@@ -265,7 +265,9 @@ impl Scheduler {
             room.is_parent_final && room.time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL;
         let mut batch = self.select_batch(room)?;
         let debts = &self.ledger.read_costs().stall_debts;
-        batch.slow_contracts = debts.list_slow_contracts();
+        let is_slot_start =
+            batch.queue == Queue::Heavy && room.time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL;
+        batch.slow_contracts = debts.list_slow_contracts(is_slot_start);
         batch.assumes_slowest_code = debts.is_chain_slow() && batch.queue != Queue::Proven;
         Some(batch)
     }

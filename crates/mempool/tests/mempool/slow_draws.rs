@@ -92,11 +92,15 @@ impl CpuClock for FuelClock {
 
 /// Makes each unit of fuel take 32 ns, as it can on the minimum hardware, while the guard exists.
 pub fn use_slowest_code(node: &mut TestNode) -> ObserverGuard {
+    use_slow_code(node, 32)
+}
+
+fn use_slow_code(node: &mut TestNode, ns_per_fuel: u64) -> ObserverGuard {
     let clock = Arc::new(FuelClock(0.into()));
     node.clocks.cpu = clock.clone();
     observe_events(move |event| {
         if matches!(event, NodeEvent::FuelIntervalUsed) {
-            clock.0.fetch_add(3_200_000, Ordering::Relaxed);
+            clock.0.fetch_add(ns_per_fuel * 100_000, Ordering::Relaxed);
         }
     })
 }
@@ -158,4 +162,19 @@ fn stall_holds_back_only_the_large_reservations_of_its_contract() {
     submit_pending(&node, &calls);
     node.produce_block();
     assert_eq!(node.submit_batch(&calls), ["pending", "final", "final"]);
+}
+
+/// A few hundred reads from a healthy disk take as long.
+#[test]
+fn contract_whose_stalls_fit_in_a_block_keeps_drawing_at_the_start_of_each_slot() {
+    let mut node = create_slow_node(Rules::LATEST, 0);
+    let _guard = use_slow_code(&mut node, 10);
+    node.arrival_ms = 1;
+    let late_count = (0..40).filter(|sender| {
+        let draws = node.sign_unlimited([*sender], "limit_draw");
+        let (block, turn) = node.produce_block_with(&draws);
+        assert_eq!(block.entries.is_empty(), *sender == 1);
+        turn.voter_time > BUILD_TIME
+    });
+    assert_eq!(late_count.count(), 1);
 }
