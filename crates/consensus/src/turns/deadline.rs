@@ -4,7 +4,7 @@
 //! takes to build, send and replay. Short of [`VIEW_TIMEOUT`], no reason to end a view therefore
 //! depends on that time. [`TurnMonitor::find_expiry`] lists them all.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -16,7 +16,7 @@ use meterchain_types::timing::{
 use meterchain_types::{EpochConfig, Name};
 
 use super::liveness::{Availability, Liveness};
-use super::reputation::{ProducerReport, Reputation, SkipReason};
+use super::reputation::{MissingVote, ProducerReport, Reputation, SkipReason};
 
 /// Messages are kept for this many views on either side of the current one.
 const VIEW_WINDOW: u64 = 16;
@@ -24,9 +24,8 @@ const VIEW_WINDOW: u64 = 16;
 /// What is known about one view. Producers are named by their index in the epoch.
 #[derive(Default)]
 struct ViewRecord {
-    nullify_voters: BTreeSet<usize>,
-    /// When each producer's first vote to notarize or nullify arrived.
-    vote_times: BTreeMap<usize, SystemTime>,
+    nullify_times: BTreeMap<usize, SystemTime>,
+    notarize_times: BTreeMap<usize, SystemTime>,
     notarization_time: Option<SystemTime>,
     are_votes_rated: bool,
     has_proposal: bool,
@@ -117,13 +116,13 @@ impl TurnMonitor {
         let has_availability = |index, expected| self.liveness.get_availability(index) == expected;
         let is_stalled = |index| is_long && has_availability(index, Availability::Stalled);
         let is_abstaining = |index| has_availability(index, Availability::NotVoting);
-        let has_nullified = |index| record.nullify_voters.contains(&index);
+        let has_nullified = |index| record.nullify_times.contains_key(&index);
         // One that abstains will vote soon, so it counts only against a view that is in doubt.
         let absent_indexes = (0..self.epoch.producers.len()).filter(|&index| {
             is_silent(index)
                 || has_nullified(index)
                 || is_stalled(index)
-                || is_abstaining(index) && !record.nullify_voters.is_empty()
+                || is_abstaining(index) && !record.nullify_times.is_empty()
         });
         if is_awaiting_leader && (is_silent(turn.leader) || is_start_overdue) {
             Some(match turn.age.is_zero() {
@@ -255,14 +254,13 @@ impl TurnMonitor {
 
     pub fn record_notarize_vote(&mut self, signer: usize, view: u64, now: SystemTime) {
         self.update_record(view, |record| {
-            record.vote_times.entry(signer).or_insert(now);
+            record.notarize_times.entry(signer).or_insert(now);
         });
     }
 
     pub fn record_nullify_vote(&mut self, signer: usize, view: u64, now: SystemTime) {
         self.update_record(view, |record| {
-            record.nullify_voters.insert(signer);
-            record.vote_times.entry(signer).or_insert(now);
+            record.nullify_times.entry(signer).or_insert(now);
         });
     }
 
@@ -334,13 +332,18 @@ impl TurnMonitor {
                 && due_time <= now
                 && !std::mem::replace(&mut record.are_votes_rated, true)
             {
-                let is_late = |index| {
-                    record
-                        .vote_times
-                        .get(&index)
-                        .is_none_or(|time| *time > due_time)
+                let is_timely = |times: &BTreeMap<_, _>, index| {
+                    times.get(&index).is_some_and(|time| *time <= due_time)
                 };
-                self.reputation.record_votes(*view, is_late);
+                self.reputation.record_votes(*view, |index| {
+                    match is_timely(&record.notarize_times, index) {
+                        true => None,
+                        false if is_timely(&record.nullify_times, index) => {
+                            Some(MissingVote::Withheld)
+                        }
+                        false => Some(MissingVote::Late),
+                    }
+                });
             }
         }
     }

@@ -42,10 +42,18 @@ pub struct ProducerReport {
     pub late_vote_count: usize,
 }
 
+/// Why a block was notarized without a producer's vote.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum MissingVote {
+    Late,
+    /// It voted to nullify in time, as after a restart, so it is not slow.
+    Withheld,
+}
+
 #[derive(Clone, Default)]
 struct Record {
-    /// The views of the last rotation in which its vote was late.
-    late_views: VecDeque<u64>,
+    /// The views of the last rotation in which its vote was missing.
+    missing_votes: VecDeque<(u64, MissingVote)>,
     /// How long its last turn lasted, until it ended or this producer gave it up.
     duration: Duration,
     failure_count: u32,
@@ -73,13 +81,15 @@ impl Reputation {
     }
 
     /// A rotation has one view of each leader, so `f` leaders can make at most `f` votes late.
-    pub fn record_votes(&mut self, view: u64, is_late: impl Fn(usize) -> bool) {
+    pub fn record_votes(&mut self, view: u64, find_missing: impl Fn(usize) -> Option<MissingVote>) {
         let rotation_length = self.get_rotation_length();
         for (index, record) in self.records.iter_mut().enumerate() {
             record
-                .late_views
-                .retain(|late_view| late_view + rotation_length > view);
-            record.late_views.extend(is_late(index).then_some(view));
+                .missing_votes
+                .retain(|(other_view, _)| other_view + rotation_length > view);
+            record
+                .missing_votes
+                .extend(find_missing(index).map(|vote| (view, vote)));
         }
     }
 
@@ -112,12 +122,13 @@ impl Reputation {
     }
 
     fn is_late_voter(&self, index: usize) -> bool {
-        self.records[index].late_views.len() > self.fault_bound
+        let votes = self.records[index].missing_votes.iter();
+        votes.filter(|(_, vote)| *vote == MissingVote::Late).count() > self.fault_bound
     }
 
     pub fn is_prompt(&self, index: usize) -> bool {
         let record = &self.records[index];
-        record.late_views.is_empty() && record.failure_count == 0
+        record.missing_votes.is_empty() && record.failure_count == 0
     }
 
     pub fn create_report(
@@ -131,7 +142,7 @@ impl Reputation {
                 true => self.find_skip_reason(index, view, is_reachable),
                 false => Some(SkipReason::Unreachable),
             },
-            late_vote_count: self.records[index].late_views.len(),
+            late_vote_count: self.records[index].missing_votes.len(),
         }
     }
 
@@ -152,7 +163,7 @@ impl Reputation {
             (
                 self.is_late_voter(index),
                 record.failure_count,
-                record.late_views.len(),
+                record.missing_votes.len(),
                 index,
             )
         };
