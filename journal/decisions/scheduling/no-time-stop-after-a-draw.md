@@ -41,6 +41,7 @@ Removing the stops alone is worse. In a prototype, one player's flip then stoppe
 - Withdrawing all trust from a contract in debt also held back its calls without a draw. It now only shortens the time for draws.
 - With one debt for a contract, a game that read 520 rows of 0.2 ms after a loss was held back like an attacker: 2 of 12 flips expired, although no block was late.
   A contract whose stalls fit in a block now keeps drawing at the start of a slot.
+- The common debt first exempted the light runs of proven actions. A reviewer saw that some cheap calls prove any action, so a group had no common bound. The exemption now ends at a higher debt.
 - A leader's workers could not cancel a run that had drawn and taken 16 ms. With no other stop, an obsolete run could occupy a worker for half a second that no debt counted.
 - The first tests of the debts advanced the clock at each reading. Every run then passed the light limit before its draw, so they never reached the light lane. They now advance it with the fuel.
 - Counting cold keys at the minimum disk's speed, to protect voters from a leader's caches, was dropped before it was built. See [leader-only-caches](../../bugs/fixed/draws/leader-only-caches.md).
@@ -83,9 +84,9 @@ and 50 contracts together delay blocks by under 30 s in ten minutes (`crates/mem
 |---|---|---|---|---|
 | `metering/watchdog.rs`, and now `time_limit.rs` | 560 | 511 | 13 | 5 |
 | `metering/recorder.rs` | 255 | 245 | 3 | 3 |
-| `leader/cost/slow_draws.rs` and `cpu_limit.rs`, now `stall_debts.rs` | 266 | 131 | 5, and 4 rates and limits | 5, and 10 rates and limits |
+| `leader/cost/slow_draws.rs` and `cpu_limit.rs`, now `stall_debts.rs` | 266 | 139 | 5, and 4 rates and limits | 5, and 12 rates and limits |
 | `leader/scheduler/{mod,limits,batch}.rs` | 868 | 846 | 20 | 19 |
-| All | 1,949 | 1,733 | 45 | 42 |
+| All | 1,949 | 1,741 | 45 | 44 |
 
 The watchdog shrank less than expected, because most of it measures a run and limits it before its draw. No remaining constant decides whether a draw within its reservation stands.
 The draw limit added about 170 lines and 2 constants.
@@ -95,3 +96,5 @@ The draw limit added about 170 lines and 2 constants.
 - A contract without a limit can stall a block for as long as 400 million fuel take, and its simulation takes as long. A block that outlasts the view's timeout of 20 s loses its draws.
 - A contract's first stall is not prevented, and its large reservations then wait for up to ten minutes, also those of honest players.
 - A leader does not see its voters' caches, so calls without a draw that read rows which only it has cached make its block late, and no debt rations that.
+- A group of 16 or more contracts can keep the common debt exceeded, and so hold back every reservation above 8 million fuel. One block can hold stalls of several of them.
+- By reading: a key that is 700 levels deep can take about 24 reads instead of one. A deployer needs 700 rows for each such key, and a cold cache, so only its storage quota bounds that stall.

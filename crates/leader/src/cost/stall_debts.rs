@@ -55,12 +55,14 @@ impl<K: Eq + Hash, const DIVISOR: u64, const FREE_SLOTS: u64> Debts<K, DIVISOR, 
 /// Each entry took over 32 ms of real time, which bounds their number.
 #[derive(Default)]
 pub(crate) struct StallDebts {
-    /// These three make a leader plan for the slowest code, which prevents stalls on minimum hardware.
+    /// These four make a leader plan for the slowest code, which prevents stalls on minimum hardware.
     /// One contract so stays out of the other players' p99.
     contracts: Debts<Name, 400, 0>,
     /// The part that applies at the start of a slot too, for stalls above [`MAX_TIMELY_NS`].
     late_contracts: Debts<Name, 400, 0>,
     chain: Debts<(), 25, 2>,
+    /// The same debt, from the higher level at which it applies to proven actions too.
+    proven_chain: Debts<(), 25, 8>,
     /// These two postpone calls, which bounds the stalls on slower hardware.
     actions: Debts<ActionKey, 2, 4>,
     senders: Debts<(Name, ActionKey), 16, 1>,
@@ -86,6 +88,7 @@ impl StallDebts {
         }
         self.contracts.add_delay(transaction.contract, delay_ns);
         self.chain.add_delay((), delay_ns);
+        self.proven_chain.add_delay((), delay_ns);
         let key = get_action_key(transaction);
         self.actions.add_delay(key, cost.draw_ns);
         (self.senders).add_delay((transaction.sender, key), cost.draw_ns);
@@ -109,9 +112,13 @@ impl StallDebts {
             .collect()
     }
 
-    /// Returns whether that applies to all contracts, except in the light runs of proven actions.
-    pub fn is_chain_slow(&self) -> bool {
-        self.chain.is_exceeded(&())
+    /// Returns whether that applies to all contracts. The light runs of proven actions are most of the
+    /// traffic, so they are exempt for a while, but cheap calls can prove any action.
+    pub fn is_chain_slow(&self, is_proven: bool) -> bool {
+        match is_proven {
+            true => self.proven_chain.is_exceeded(&()),
+            false => self.chain.is_exceeded(&()),
+        }
     }
 
     /// Returns whether `transaction` must wait for a later block.
@@ -125,6 +132,7 @@ impl StallDebts {
         self.contracts.apply_block();
         self.late_contracts.apply_block();
         self.chain.apply_block();
+        self.proven_chain.apply_block();
         self.actions.apply_block();
         self.senders.apply_block();
     }

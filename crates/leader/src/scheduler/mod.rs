@@ -268,7 +268,7 @@ impl Scheduler {
         let is_slot_start =
             batch.queue == Queue::Heavy && room.time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL;
         batch.slow_contracts = debts.list_slow_contracts(is_slot_start);
-        batch.assumes_slowest_code = debts.is_chain_slow() && batch.queue != Queue::Proven;
+        batch.assumes_slowest_code = debts.is_chain_slow(batch.queue == Queue::Proven);
         Some(batch)
     }
 

@@ -49,6 +49,8 @@ const CONTRACT: &str = r#"(module
         (call $spin (local.get $count)))
     (func (export "small_draw") (call $draw (i64.const 7000000) (i32.const 900000)))
     (func (export "limit_draw") (call $draw (i64.const 15900000) (i32.const 2200000)))
+    (func (export "optional_draw")
+        (if (call $read_args (i32.const 0) (i32.const 0)) (then (call $draw (i64.const 15900000) (i32.const 2200000)))))
     (func (export "large_draw") (call $draw (i64.const 63000000) (i32.const 8000000)))
     (func (export "huge_draw") (call $draw (i64.const 200000000) (i32.const 22000000)))
     (func (export "cheap_huge_draw") (call $draw (i64.const 200000000) (i32.const 1)))

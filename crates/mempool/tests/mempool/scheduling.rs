@@ -363,10 +363,12 @@ fn heavy_and_unproven_calls_keep_a_share_under_a_light_backlog() {
 #[test]
 fn no_draw_is_repeated_or_delays_the_seal_whenever_it_arrives() {
     for rules in Rules::ALL {
-        for (action, step_us) in [
-            ("small_draw", 390),
-            ("limit_draw", 390),
-            ("large_draw", 190),
+        // The last is slower than its leader plans. Only ending its draw could keep its block on time.
+        for (action, step_us, max_lateness) in [
+            ("small_draw", 390, MAX_LATENESS),
+            ("limit_draw", 390, MAX_LATENESS),
+            ("large_draw", 190, MAX_LATENESS),
+            ("large_draw", 390, 2 * MAX_LATENESS),
         ] {
             for arrival_ms in [470, 400, 399, 300, 200, 100, 30, 1] {
                 let mut node = create_slow_node(rules, step_us);
@@ -378,13 +380,15 @@ fn no_draw_is_repeated_or_delays_the_seal_whenever_it_arrives() {
                 for turn in turns {
                     let case = format!("{action} at {arrival_ms} ms on version {}", rules.version);
                     assert!(
-                        turn.voter_time < BUILD_TIME + MAX_LATENESS,
+                        turn.voter_time < BUILD_TIME + max_lateness,
                         "{case}: {:?}",
                         turn.voter_time
                     );
                     let mut drawing_runs = turn.runs.iter().filter(|run| run.cost.has_drawn);
                     assert!(
-                        drawing_runs.all(|run| run.status == RunStatus::Included),
+                        drawing_runs.all(
+                            |run| run.status == RunStatus::Included && run.error_code.is_none()
+                        ),
                         "{case}"
                     );
                 }

@@ -178,3 +178,26 @@ fn contract_whose_stalls_fit_in_a_block_keeps_drawing_at_the_start_of_each_slot(
     });
     assert_eq!(late_count.count(), 1);
 }
+
+#[test]
+fn group_that_proves_its_actions_with_cheap_calls_gets_no_larger_share() {
+    let mut node = create_slow_node(Rules::LATEST, 0);
+    let _guard = use_slowest_code(&mut node);
+    node.arrival_ms = 1;
+    let produce_block = |index: usize| {
+        let sign_call = |sender, args| {
+            node.sign_modified(sender, |body| {
+                (body.contract, body.args) = (get_player_name(index), args);
+                (body.action, body.max_cpu_us) = ("optional_draw".parse().unwrap(), 10_000);
+                body.expiry_slot = node.final_state.header.slot + 2;
+            })
+        };
+        let cheap_calls = Vec::from_iter((50..99).map(|sender| sign_call(sender, Vec::new())));
+        let slow_call = sign_call(index, vec![0]);
+        submit_pending(&node, &cheap_calls);
+        node.produce_block_with(&[slow_call]).1.voter_time > 2 * BUILD_TIME
+    };
+    let stalls = Vec::from_iter((0..COPY_COUNT).map(produce_block));
+    let stall_count = stalls.iter().filter(|is_stall| **is_stall).count();
+    assert!((4..=6).contains(&stall_count), "{stall_count}");
+}
