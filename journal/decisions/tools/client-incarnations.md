@@ -24,6 +24,6 @@ once. A nearer one is decided when the chain reaches its height or its slot.
 
 ## A wrong guess
 
-`createSession` repeated a stale addition unless the account's counters showed a removal. Those stand still in protocol version 5, so it
-reinstated a removed key, which `key-changes.test.ts` showed. It now repeats only for a key that it generated or that the account still
-has, and that file runs at versions 4 and 5.
+`createSession` repeats a stale addition unless the account's counters show a removal. I assumed that they advance in protocol version 5.
+At first they did not, so it reinstated a removed key, which `key-changes.test.ts` showed. They now do, and that file runs at versions 4
+and 5.

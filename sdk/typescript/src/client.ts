@@ -310,10 +310,9 @@ export class Client {
   async createSession(
     owner: Signer,
     contract: string,
-    { key: storedKey, durationSeconds = DEFAULT_SESSION_SECONDS, sponsor }: SessionOptions = {},
+    { key = SecretKey.generate(), durationSeconds = DEFAULT_SESSION_SECONDS, sponsor }: SessionOptions = {},
   ): Promise<{ account: string; keys: [SecretKey] }> {
     checkRange("duration", { durationSeconds });
-    const key = storedKey ?? SecretKey.generate();
     const checkContract = (otherContract = contract) => {
       if (otherContract === contract) return;
       const message = `key ${key.publicKey} has a session with ${otherContract}; use another key for ${contract}`;
@@ -353,13 +352,8 @@ export class Client {
       } catch (error) {
         if (!(error instanceof MeterchainError && error.code === "stale_account_change")) throw error;
         const current = await readAccount();
+        if (mayHaveRevokedKey(account, current, key.publicKey)) throw error;
         const expirySlot = findSession(current)?.expiry_slot;
-        // From that version on an account lists no removals, but only a key that others know can have been removed.
-        const mayBeRevoked =
-          (await this.#planner.getCachedChain()).protocol_version >= FIRST_OBSERVED_SLOT_PROTOCOL_VERSION
-            ? storedKey !== undefined && expirySlot === undefined
-            : mayHaveRevokedKey(account, current, key.publicKey);
-        if (mayBeRevoked) throw error;
         const isChanged =
           expirySlot === undefined ? wasActive : expirySlot !== findSession(account)?.expiry_slot;
         // A concurrent change of this session counts as the later one, so it is never overwritten.
