@@ -131,6 +131,8 @@ fn finality_latency_is_measured_or_omitted_while_block_time_is_ahead_of_the_cloc
     let (sample_count, sum_seconds) = (read_latency("f0", "count"), read_latency("p0", "sum"));
     devnet.wait_for_height("f0", devnet.get_height("p0") + 4);
     assert_eq!(read_latency("f0", "count"), sample_count);
+    // The corrected clock runs 2% slow, so a block that is final within 10 ms has a latency of 0.
+    devnet.run_verb("slow-disk --sync-ms 50 p0");
     wait_until("the producer measures", || {
         read_latency("p0", "sum") > sum_seconds
     });
