@@ -58,7 +58,11 @@ impl NetworkState {
         local: watch::Receiver<LocalStatus>,
         mut rng: ChaCha8Rng,
     ) -> Result<Self, LocalFault> {
-        let verifier = FinalityVerifier::new(config.chain_id, local.borrow().epoch.clone());
+        let verifier = FinalityVerifier::new(
+            config.chain_id,
+            history.get_lineage(),
+            local.borrow().epoch.clone(),
+        );
         for (header, certificate) in history.read_epoch_boundaries()? {
             verifier.record_header(CertifiedHeader {
                 header: header.into(),

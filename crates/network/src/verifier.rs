@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meterchain_crypto::{HeaderError, verify_header};
-use meterchain_types::{Certificate, EpochConfig, FinalBlock, Hash, SignedHeader};
+use meterchain_types::{Certificate, EpochConfig, FinalBlock, Hash, Lineage, SignedHeader};
 use parking_lot::Mutex;
 
 use crate::message::CertifiedHeader;
@@ -16,6 +16,8 @@ pub(crate) enum FinalityError {
     UnknownEpoch(u64),
     #[error("block {0} ends a range or an epoch but has no certificate")]
     MissingCertificate(u64),
+    #[error("block {0} is of an abandoned incarnation")]
+    Abandoned(u64),
     #[error(transparent)]
     Header(#[from] HeaderError),
     #[error("block {0} is not the child of the preceding block")]
@@ -47,6 +49,7 @@ pub(crate) fn are_conflicting(left: &SignedHeader, right: &SignedHeader) -> bool
 /// The proven producer sets and the highest proven header. Both can be ahead of the node's state.
 pub(crate) struct FinalityVerifier {
     chain_id: Hash,
+    lineage: Lineage,
     proven: Mutex<ProvenChain>,
 }
 
@@ -71,7 +74,7 @@ impl ProvenChain {
 }
 
 impl FinalityVerifier {
-    pub(crate) fn new(chain_id: Hash, epoch: Arc<EpochConfig>) -> Self {
+    pub(crate) fn new(chain_id: Hash, lineage: Lineage, epoch: Arc<EpochConfig>) -> Self {
         let proven = ProvenChain {
             epochs: BTreeMap::from([(epoch.epoch, epoch)]),
             boundaries: BTreeMap::new(),
@@ -79,6 +82,7 @@ impl FinalityVerifier {
         };
         Self {
             chain_id,
+            lineage,
             proven: Mutex::new(proven),
         }
     }
@@ -129,6 +133,7 @@ impl FinalityVerifier {
         };
         Self {
             chain_id: self.chain_id,
+            lineage: self.lineage.clone(),
             proven: Mutex::new(proven),
         }
     }
@@ -160,6 +165,9 @@ impl FinalityVerifier {
         header: &Arc<SignedHeader>,
         certificate: Option<&Certificate>,
     ) -> Result<(), FinalityError> {
+        if self.lineage.excludes_header(header) {
+            return Err(FinalityError::Abandoned(header.height));
+        }
         let epoch = self.proven.lock().epochs.get(&header.epoch).cloned();
         let epoch = epoch.ok_or(FinalityError::UnknownEpoch(header.epoch))?;
         verify_header(&self.chain_id, &epoch, header, certificate)?;

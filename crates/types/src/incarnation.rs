@@ -104,6 +104,13 @@ impl Lineage {
         self.get_incarnation_at(height) == other.get_incarnation_at(height)
     }
 
+    /// Returns whether `header` names another incarnation than this branch has at its height. It
+    /// cannot under rules without incarnations.
+    pub fn excludes_header(&self, header: &SignedHeader) -> bool {
+        let has_incarnations = header.get_rules().is_ok_and(|rules| rules.has_incarnations);
+        has_incarnations && header.incarnation != self.get_incarnation_at(header.height)
+    }
+
     /// Returns the 32 bytes that the operator signs on the chain `chain_id`.
     pub fn compute_signing_message(&self, chain_id: &Hash) -> Hash {
         Hash::of_value("meterchain/lineage/v1", &(chain_id, self))

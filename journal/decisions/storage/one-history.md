@@ -1,5 +1,7 @@
 # One history: linking the archive to the node's chain
 
+[Incarnations](../consensus/incarnations.md) supersede the marks and the checks against the seeds.
+
 ## The problem
 
 Release 0.2.0 took a pack for right if it had the expected heights. After `chain resume` below the archive's height, a follower answered

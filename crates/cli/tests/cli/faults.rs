@@ -1,7 +1,6 @@
 use serde_json::json;
 
-use crate::lost_disks::wait_for_log;
-use crate::support::{TestDevnet, create_request, get_process_state, is_ready, wait_until};
+use crate::support::{TestDevnet, create_request, get_process_state, wait_until};
 
 #[test]
 fn bench_loses_nothing_while_nodes_are_killed_paused_and_cut_off() {
@@ -170,41 +169,4 @@ fn producers_switch_to_datagrams_while_their_links_are_long_and_lossy() {
     assert_eq!(report["lost_count"], 0);
     (devnet.run_command("devnet loss --percent 101 p0 --dir net"))
         .expect_failure("expected 0 to 100");
-}
-
-#[test]
-fn producer_of_an_undone_epoch_stays_outside_the_mesh_with_the_clock_of_its_shutdown() {
-    let devnet = TestDevnet::start("--producers 4 --accounts 10");
-    devnet.run_json("epoch schedule --set deployment_delay_slots=3 --devnet net --force");
-    wait_until("p3 has a block of epoch 1", || {
-        devnet.get_json("p3", &format!("/v1/blocks/{}", devnet.get_height("p3")))["epoch"] == 1
-    });
-    devnet.run_verb("kill p0 p1 p2 p3");
-    let kill_time = std::time::Instant::now();
-    let address = devnet.load_config("p3").relay.listen_address.to_string();
-    for name in ["p0", "p1", "p2"] {
-        devnet.wipe_node(name);
-        // No node gets p3's relay address: a probe during its first handshake would find its header.
-        devnet.edit_config(name, |config| {
-            config.relay.seeds.retain(|seed| *seed != address)
-        });
-        devnet.run_json(&format!(
-            "chain resume --config net/nodes/{name}/config.toml --height 0"
-        ));
-    }
-    devnet.run_verb("start p0 p1 p2");
-    for name in ["p0", "p1", "p2"] {
-        wait_until("the producer is ready", || is_ready(&devnet.get_url(name)));
-    }
-    let address = devnet.load_config("p0").relay.listen_address.to_string();
-    devnet.edit_config("p3", |config| {
-        config.relay.advertised_address = Some(address)
-    });
-    // The resumed chain's blocks are as old as in the other tests of this return.
-    std::thread::sleep(std::time::Duration::from_secs(12).saturating_sub(kill_time.elapsed()));
-    let outage_ms = kill_time.elapsed().as_millis();
-    devnet.run_verb(&format!("skew --offset-ms=-{outage_ms} p3"));
-    devnet.run_verb("start p3");
-    wait_for_log(&devnet, "p3", "not connecting to the other producers");
-    devnet.wait_for_height("p0", devnet.get_height("p0") + 8);
 }

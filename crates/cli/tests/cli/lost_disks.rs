@@ -392,6 +392,36 @@ fn producer_of_an_undone_epoch_withholds_its_blocks_and_stops_no_other_producer(
     devnet.wait_for_height("p0", devnet.get_height("p0") + 8);
 }
 
+/// The producer has no seed and no node dials its relay port, so only the mesh could pass on its
+/// certificates. Under protocol version 4 they verify on the resumed chain.
+#[test]
+fn producer_that_never_learns_of_the_recovery_stays_outside_the_mesh() {
+    let devnet = TestDevnet::start("--producers 4 --accounts 10 --protocol-version 4");
+    devnet.wait_for_height("p3", 8);
+    devnet.run_verb("kill p0 p1 p2 p3");
+    let address = devnet.load_config("p3").relay.listen_address.to_string();
+    devnet.edit_config("p3", |config| config.relay.seeds.clear());
+    for name in ["p0", "p1", "p2"] {
+        devnet.wipe_node(name);
+        devnet.edit_config(name, |config| {
+            config.relay.seeds.retain(|seed| *seed != address)
+        });
+        devnet.run_json(&format!(
+            "chain resume --config net/nodes/{name}/config.toml --height 0 --last-slot 0"
+        ));
+    }
+    let abandoned_height = start_node(&devnet, "p3");
+    let abandoned_id = get_block_id(&devnet, "p3", 1);
+    devnet.run_verb("start p0 p1 p2");
+    devnet.wait_for_height("p0", abandoned_height + 4);
+    assert_ne!(get_block_id(&devnet, "p0", 1), abandoned_id);
+    let status = devnet.get_json("p3", "/v1/status");
+    assert_eq!(
+        (&status["ready"], &status["has_diverged"]),
+        (&false.into(), &false.into())
+    );
+}
+
 /// A proxy in front of a stopped seed closes each connection, as a node with another network key does.
 #[test]
 fn producers_resume_after_an_outage_although_their_only_seed_closes_connections() {

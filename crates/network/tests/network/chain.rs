@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meterchain_crypto::{ProducerKeys, create_certificate, derive_devnet_key, sign_transaction};
 use meterchain_types::{
-    Block, BlockEntry, BlockHeader, BodyCommitments, EpochConfig, FinalBlock, Hash,
+    Block, BlockEntry, BlockHeader, BodyCommitments, EpochConfig, FinalBlock, Hash, Incarnation,
     MAX_BLOCK_BYTES, Name, PROTOCOL_VERSION, Parameters, Producer, Receipt, SeedProof,
     SignedHeader, SignedTransaction, Transaction, Version,
 };
@@ -19,6 +19,8 @@ pub struct TestChain {
     pub payload_bytes: usize,
     /// The protocol version that each new epoch boundary announces.
     pub next_protocol_version: u32,
+    /// The protocol version and the incarnation in each new header.
+    pub header_version: (u32, Incarnation),
     /// The difference between the slot and the height of each new block.
     pub slot_offset: u64,
     /// Every epoch has this many blocks, and keys of its own.
@@ -35,6 +37,7 @@ impl TestChain {
             genesis_epoch: epoch.clone(),
             payload_bytes: 16,
             next_protocol_version: PROTOCOL_VERSION,
+            header_version: (PROTOCOL_VERSION, Incarnation::default()),
             slot_offset: 0,
             epoch_length,
             epoch,
@@ -89,8 +92,8 @@ impl TestChain {
         }];
         let leader_index = (self.epoch.epoch + height) as usize % SIGNER_COUNT;
         let header = BlockHeader {
-            incarnation: Default::default(),
-            protocol_version: PROTOCOL_VERSION,
+            incarnation: self.header_version.1,
+            protocol_version: self.header_version.0,
             epoch: self.epoch.epoch,
             view: height,
             parent_view: height.saturating_sub(1),

@@ -7,7 +7,7 @@ use commonware_runtime::Clock;
 use futures::FutureExt;
 use meterchain_network::{LineageOffer, SnapshotPolicy};
 use meterchain_storage::SignedLineage;
-use meterchain_types::{Incarnation, Lineage, Recovery};
+use meterchain_types::{Incarnation, Lineage, Recovery, Rules};
 use parking_lot::Mutex;
 
 use crate::chain::{CHAIN_ID, TestChain};
@@ -22,15 +22,18 @@ struct Scenario {
     epoch_length: u64,
     /// The slot offset of the abandoned blocks. That of the resumed ones is `ABANDONED_HEIGHT`.
     abandoned_slot_offset: u64,
+    rules: &'static Rules,
 }
 
 /// The recovery does or does not undo a change of epoch, and either branch has the later slots.
+/// The headers do not show their incarnation.
 fn list_scenarios() -> impl Iterator<Item = Scenario> {
     [(1_000, 0), (1_000, 7_200), (10_000, 0), (10_000, 7_200)]
         .into_iter()
         .map(|(epoch_length, abandoned_slot_offset)| Scenario {
             epoch_length,
             abandoned_slot_offset,
+            rules: Rules::V4,
         })
 }
 
@@ -47,13 +50,19 @@ fn state_recovery(cluster: &Cluster, salt: u64) -> SignedLineage {
 /// `ABANDONED_HEIGHT` of the abandoned branch. All three are seeds of the nodes that are added
 /// afterwards. With `follower_salt`, that branch has an incarnation of the same number.
 async fn start_branches(cluster: &mut Cluster, scenario: Scenario, follower_salt: Option<u64>) {
-    let create_chain = || Arc::new(Mutex::new(TestChain::new(scenario.epoch_length)));
+    let create_chain = || {
+        let mut chain = TestChain::new(scenario.epoch_length);
+        chain.header_version.0 = scenario.rules.version;
+        Arc::new(Mutex::new(chain))
+    };
     cluster.chain = create_chain();
     cluster.extend_chain(RESUME_HEIGHT);
     let follower_lineage = follower_salt.map(|salt| state_recovery(cluster, salt));
     cluster.signed_lineage = Some(state_recovery(cluster, 0));
     let resume_height = cluster.get_height();
     cluster.chain.lock().slot_offset = ABANDONED_HEIGHT;
+    cluster.chain.lock().header_version.1 =
+        (scenario.rules).mask_incarnation(Incarnation { number: 1, salt: 0 });
     cluster.extend_chain(RESUME_HEIGHT + 10);
     cluster.add_producers(2).await;
     cluster.run_slots(10).await;
@@ -188,6 +197,20 @@ fn contradicting_header_of_the_same_incarnation_is_a_conflict_unless_its_epoch_h
                 has_conflict(&cluster, 3),
                 scenario.epoch_length > ABANDONED_HEIGHT
             );
+        });
+    }
+}
+
+#[test]
+fn abandoned_header_of_version_5_is_refused_from_a_peer_that_names_the_current_incarnation() {
+    for scenario in list_scenarios() {
+        run_simulation(async |mut cluster| {
+            let rules = Rules::V5;
+            start_branches(&mut cluster, Scenario { rules, ..scenario }, Some(0)).await;
+            cluster.add_producers(1).await;
+            survey_peers(&cluster).await;
+            assert_certificate_is_live(&cluster);
+            assert!(!has_conflict(&cluster, 3));
         });
     }
 }

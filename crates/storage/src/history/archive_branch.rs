@@ -66,7 +66,7 @@ impl HistoryStore {
             let signed = SignedLineage::decode_verified(&link.archive.read_object(&key)?, anchor);
             lineages.push(signed.map_err(|error| {
                 link.report_error(HistoryError::Archive(format!(
-                    "{key} is invalid: {error}; restart a writer, which repairs it"
+                    "{key} is invalid: {error}; restart a writer of that incarnation, which repairs it, or delete it"
                 )))
             })?);
         }
