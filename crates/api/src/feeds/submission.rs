@@ -45,7 +45,12 @@ pub async fn admit_transactions(
     min_heights: MinHeights,
 ) -> Vec<TransactionResult> {
     let context = &*caller.context;
-    let ids: Vec<_> = transactions.iter().map(SignedTransaction::id).collect();
+    let ids_with_incarnations = Vec::from_iter((transactions.iter()).map(|transaction| {
+        (
+            transaction.id(),
+            transaction.options.incarnation.unwrap_or(0),
+        )
+    }));
     let was_stale = context.source.get_head().is_stale();
     let is_behind = context.services.mempool.get_final_height() < min_heights.refusal;
     let admissions = match is_behind {
@@ -57,8 +62,17 @@ pub async fn admit_transactions(
     // In a pool with room, the cause of `pending_limit` is the sender's allowance.
     let is_nearly_full = LazyCell::new(|| context.services.mempool.is_nearly_full());
     let mut capacity_refusal_count = 0;
-    let describe_admission = |(id, admission): (TransactionId, AdmissionResult)| match admission {
+    let chain_incarnation = head.get_incarnation();
+    let describe_admission = |((id, incarnation), admission)| match admission {
         AdmissionResult::Pending => create_result(Some(id), TransactionStatus::Pending),
+        // This node can have missed a recovery, so its blocks and slots decide nothing about `id`.
+        _ if incarnation > chain_incarnation => {
+            let refusal = Refusal::WrongIncarnation {
+                incarnation,
+                chain_incarnation,
+            };
+            record_refusal(context, Some(id), refusal)
+        }
         // Admission forgets an id at its expiry, and under overload does not look it up.
         AdmissionResult::Refused(refusal)
             if !matches!(refusal, Refusal::Expired { .. })
@@ -80,7 +94,9 @@ pub async fn admit_transactions(
         }
         _ => create_result(Some(id), TransactionStatus::Unknown),
     };
-    let results = (ids.into_iter().zip(admissions).map(describe_admission)).collect();
+    let results = (ids_with_incarnations.into_iter().zip(admissions))
+        .map(describe_admission)
+        .collect();
     (context.refusal_budget).charge_refusals(
         &caller.connection.last_refusal,
         capacity_refusal_count,

@@ -214,3 +214,27 @@ fn history_cursor_of_an_abandoned_branch_is_a_named_error() {
         );
     });
 }
+
+#[test]
+fn node_that_missed_a_recovery_decides_no_transaction_of_the_resumed_chain() {
+    run_test(async |mut server| {
+        let [lost, unseen] = ["player0", "player1"].map(|sender| {
+            let mut call = (server.chain).create_transaction(sender, "arcade", "roll", Vec::new());
+            [0, 1].map(|incarnation| {
+                call.options.incarnation = Some(incarnation);
+                server.chain.sign_transaction(call.clone())
+            })
+        });
+        server.finalize_block(&lost[..1]);
+        // A clock step takes the abandoned branch past the expiry.
+        server.chain.next_slot += 7_200;
+        server.finalize_block(&[]);
+        for (copies, own_status) in [(lost, "final"), (unseen, "expired")] {
+            let results = server.submit_batch("", &copies).await.unwrap();
+            assert_eq!(results[0]["status"], own_status);
+            assert_eq!(results[1]["status"], "refused");
+            assert_eq!(results[1]["error"]["code"], "wrong_incarnation");
+            assert_eq!(results[1]["error"]["retryable"], true);
+        }
+    });
+}
