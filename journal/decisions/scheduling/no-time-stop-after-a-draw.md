@@ -41,14 +41,14 @@ Removing the stops alone is worse. In a prototype, one player's flip then stoppe
 - Withdrawing all trust from a contract in debt also held back its calls without a draw. It now only shortens the time for draws.
 - With one debt for a contract, a game that read 520 rows of 0.2 ms after a loss was held back like an attacker: 2 of 12 flips expired, although no block was late.
   A contract whose stalls fit in a block now keeps drawing at the start of a slot.
-- The common debt first exempted the light runs of proven actions. A reviewer saw that some cheap calls prove any action, so a group had no common bound. The exemption now ends at a higher debt.
+- The common debt first exempted the light runs of proven actions. A review by reading showed that some cheap calls prove any action, so a group had no common bound: 50 contracts stalled 50 blocks in a row. The exemption now ends at a higher debt.
 - A leader's workers could not cancel a run that had drawn and taken 16 ms. With no other stop, an obsolete run could occupy a worker for half a second that no debt counted.
 - The first tests of the debts advanced the clock at each reading. Every run then passed the light limit before its draw, so they never reached the light lane. They now advance it with the fuel.
 - Counting cold keys at the minimum disk's speed, to protect voters from a leader's caches, was dropped before it was built. See [leader-only-caches](../../bugs/fixed/draws/leader-only-caches.md).
 
 ## Measurements
 
-Four producers shared four cores, on a machine whose load average was 22 to 61 on 32 cores. The build was the test profile, and each row is one run.
+Four producers shared four cores, on a machine whose load average was 22 to 61 on 32 cores. The build was the test profile, and each figure is from one run.
 "Lost" counts the views that were lost with a losing and with a winning draw. The earlier figures are from the study that preceded this change.
 
 | The losing path | Before | Now: wins, losses | Lost | Largest finality gap |
@@ -57,15 +57,17 @@ Four producers shared four cores, on a machine whose load average was 22 to 61 o
 | 13.8 million loads, near the largest accepted size | | 12, 12 | 0, 0 | 0.64 s |
 | 40 reads of 50 ms | 13 of 14 losses ended | 10, 14; again 8, 16 | 1, 0; again 2, 1 | 2.95 s |
 | The same on protocol version 4 | | 7, 17 | 0, 0 | 2.6 s |
-| 15 million fuel of arithmetic, at 0.04 cores; 380 million are refused | No leak | 47, 50 | 0, 0 | 0.75 s |
-| A later call of 380 million fuel, at 0.04 cores | 3, 0 lost | 17, 24 | 1, 0 | 3.6 s |
+| 520 reads of 0.2 ms | | 9, 9 | 0, 0 | 0.64 s |
+| 400 reads of 50 ms | Not run | 4, 0, and 1 without a receipt | 3, 0 | 20.7 s |
+| 15 million fuel of arithmetic, at 0.04 cores; 380 million are refused | No leak | 47, 50; again 99, 101 | 0, 0 | 0.87 s |
+| A later call of 380 million fuel, at 0.04 cores | 3, 0 lost | 17, 24; again 54, 38 | 1, 0; again 1, 0 | 3.6 s |
 | A later call of 20 million loads, at 0.1 cores | 7, 0 lost | 38, 28 | 0, 0 | 4.8 s |
 | 380 million loads, with a raised limit | 11 of 11 losses ended | 0, 1. The debt then held back 5 flips | 1, 0 | 15.3 s |
 | 13.8 million loads, at 0.5 cores | | 7, 7 | 1, 0 | 4.1 s |
 | 13.8 million loads, at 0.1 cores | 12, 1 lost, with 20 million | 2, 0, and 4 without a receipt | 4, 3 | 76 s |
 
 The probe counts a view as lost whether or not its leader ran the flip. In the two that were traced, with slow reads and with the raised limit, the leader had not started its block, because it was still replaying a slow one.
-The last row is far below the minimum hardware, and is not fair: a losing run took 31 s, which is over 200 ns of CPU time for each load. The devnet's throttle
+Two rows are far below the minimum hardware, and are not fair, because a loss outlasts the view's timeout. 400 reads take 20 s. In the last row, a losing run took 31 s, which is over 200 ns of CPU time for each load. The devnet's throttle
 stops a process every 2 ms, which probably empties its caches.
 
 | Beside 500 transactions a second | Others' p99 | Control |
