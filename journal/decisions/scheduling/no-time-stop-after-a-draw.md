@@ -99,4 +99,6 @@ The draw limit added about 170 lines and 2 constants.
 - A contract's first stall is not prevented, and its large reservations then wait for up to ten minutes, also those of honest players.
 - A leader does not see its voters' caches, so calls without a draw that read rows which only it has cached make its block late, and no debt rations that.
 - A group of 16 or more contracts can keep the common debt exceeded, and so hold back every reservation above 8 million fuel. One block can hold stalls of several of them.
-- By reading: a key that is 700 levels deep can take about 24 reads instead of one. A deployer needs 700 rows for each such key, and a cold cache, so only its storage quota bounds that stall.
+- **The limit assumes one read for each key, which deep keys break.** With 71 MB of rows in 600 chains of 736 keys and cold caches, a reservation of 4 million fuel made a voter
+  read 7,592 pages, and one of 1.9 million, which no plan holds back, 4,014. That is 3.0 and 1.6 s for leader and voters at 0.2 ms a read; the default limit extrapolates to 12 s.
+  A budget for path nodes after the draw would bound it, but players can deepen the keys of some games, and so reach it only after a loss.
