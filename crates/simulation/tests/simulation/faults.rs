@@ -390,3 +390,20 @@ fn minority_of_wrong_clocks_leaves_block_time_alone_while_others_are_absent() {
     // After a block at the wrong time, the chain would not advance for an hour.
     assert_reached(&run_checked(&scenario), "chain.final_blocks", 10);
 }
+
+/// Lost and late blocks make leaders decline and discard drafts. `run_checked` checks the promises.
+#[test]
+fn lasting_message_loss_and_delays_keep_the_promises() {
+    let cases = [
+        (Fault::MessageLoss { percent: 15 }, 1, 60_000, 4),
+        (Fault::Delay { latency_ms: 350 }, 4, 15_000, 6),
+        (Fault::Delay { latency_ms: 500 }, 4, 15_000, 6),
+    ];
+    for (fault, machine_count, duration_ms, seed_count) in cases {
+        (1..=seed_count).into_par_iter().for_each(|seed: u64| {
+            let mut scenario = Scenario::new(seed, 4, duration_ms);
+            scenario.add_fault(2_000, duration_ms - 2_000, 0..machine_count, fault);
+            assert_reached(&run_checked(&scenario), "chain.final_blocks", 10);
+        });
+    }
+}
