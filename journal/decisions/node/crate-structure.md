@@ -32,6 +32,14 @@ valid signature, so the target builds keys and commitments from known logarithms
 encodings, and signs with them. 72,131 batches in 241 s, on a processor with IFMA, found no difference. With a planted fault (a
 cofactor of 4 in place of 8), it failed after about 400 batches.
 
+## The release build is no faster
+
+A fresh release build took 2,620 CPU-seconds on 4ac163fe. By wall time per unit, the largest were `cranelift-codegen` (154 s), `node` (75), `simulation` (59),
+the C code of `aws-lc-sys` (56) and `zstd-sys` (39), `wasmi` (39) and the binary (37). `criterion` (32) and `opentelemetry_sdk` (28) come with
+`commonware-runtime`. `default-members` now leaves the simulation out, but c56d99ae
+[took 2,623](../../measurements/cost-of-protocol-5-fixes.md#release-build), so that guess was wrong or the new code offsets it. The binary needs 483 of the workspace's
+490 packages. Lower optimization levels for packages off the main path were not tried.
+
 ## Advisories
 
 Advisories applied to `lru` and `eventsource-stream`. The first was updated, and `sse-stream` replaced the second, which has no
