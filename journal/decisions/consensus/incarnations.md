@@ -44,6 +44,9 @@ None of the rejected ones was built.
   the lineage. Earlier headers cannot show it.
 - **The pack with the fork.** Its key moves to the new directory. Until it is written, imports read the earlier blocks from the old one,
   and a writer that started from a snapshot merges them in.
+- **A recovery without a writer.** The archive then has no statement. With the seeds' check deleted entirely, an empty follower whose seeds
+  were paused imported 339 abandoned blocks. It stopped no producer, but had to be emptied. A starting node therefore still needs one seed's
+  handshake before it imports, though no comparison of blocks.
 - **A used file.** An emptied data directory looks the same before the first and the second recovery from one backup. Each start therefore
   records its incarnation beside the key, as `chain create` does for the chain.
 
@@ -54,7 +57,7 @@ None of the rejected ones was built.
 | The archive's branch logic | 293 lines of marks, and 98 that asked the seeds | 137, of which about 25 read the marks of older releases |
 | `node/src/rejoin.rs` | 109 | 82 |
 | Kinds of a peer's tip | 5, with `StartEvidence` and a superseded state | None |
-| Timing constants that decided a branch | 7 | 0 |
+| Timing constants that decided a branch | 7 | 2, which only bound the wait for a seed's handshake |
 
 The change added about 2,700 lines outside the test directories and deleted 1,350, so the code grew: the statement, its proof, its signing and its
 transport in four formats are new. What shrank is the number of cases.

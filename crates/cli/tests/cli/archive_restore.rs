@@ -234,10 +234,10 @@ fn an_import_that_ends_before_the_archive_does_fails() {
 }
 
 #[test]
-fn a_node_whose_seeds_do_not_answer_imports_the_archive() {
+fn a_node_whose_seeds_do_not_answer_imports_nothing() {
     let devnet = create_devnet();
     devnet.run_verb("kill p0");
-    assert_eq!(start_node(&devnet, "f1"), ARCHIVED_HEIGHT);
+    assert_eq!(start_node(&devnet, "f1"), 0);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Fills a data directory from the archive, trusting only the genesis file.
 
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use meterchain_archive::Archive;
@@ -25,6 +25,9 @@ const MIN_LAG_SLOTS: u64 = 7_200;
 /// A chain of this age has a snapshot in its archive, unless its first upload is still running.
 const SNAPSHOT_AGE_SLOTS: u64 = 4 * MIN_LAG_SLOTS;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a node waits for a seed's incarnation, because its seeds may be starting too.
+const SEED_TIMEOUT: Duration = Duration::from_secs(15);
+const SEED_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// How many snapshots are tried, from the latest on, before replaying from genesis.
 const MAX_SNAPSHOT_ATTEMPTS: usize = 3;
 const NO_ARCHIVE_MESSAGE: &str = "the configuration has no [archive] section";
@@ -59,12 +62,24 @@ pub(crate) fn catch_up_at_startup(
             let chain = Chain::new(genesis.compute_chain_id(), WorkerPool::new(thread_count)?);
             let stores = directory.open_stores(config)?;
             let anchor = &TrustAnchor::from_genesis(genesis);
-            directory.adopt_highest_lineage(
+            // A recovery that had no writer is unknown to the archive. A handshake precedes a restart.
+            let needs_seed = !config.relay.seeds.is_empty() && Restart::read_previous().is_none();
+            let deadline = Instant::now() + SEED_TIMEOUT;
+            while !directory.adopt_highest_lineage(
                 config,
                 anchor,
                 genesis.is_devnet,
                 (&stores.0, &stores.1),
-            )?;
+            )? && needs_seed
+                && !stores.0.is_abandoned()
+                && stores.0.find_last_archived_height()? > Some(height)
+            {
+                ensure!(
+                    Instant::now() < deadline,
+                    "no seed has told its incarnation, so the archive's blocks can be abandoned; without running seeds, use `meterchain blocks import --from-archive`"
+                );
+                std::thread::sleep(SEED_RETRY_DELAY);
+            }
             if stores.0.is_abandoned() {
                 return Ok(());
             }
