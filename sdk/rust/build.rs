@@ -15,6 +15,8 @@ const DEBUG_ASSERTIONS_FLAG: &str = "-Cdebug-assertions=on";
 const REQUIRED_FLAGS: [&str; 2] = ["-Coverflow-checks=on", "-Clink-arg=-zstack-size=32768"];
 /// States that the contract is `no_std` and that the SDK is its only dependency.
 const SDK_ONLY_FLAG: &str = "--cfg=meterchain_sdk_only";
+/// Earlier commands give no index its identity, and do not check whether a table is hashed.
+const TOOLS_FLAG: &str = "--cfg=meterchain_tools_0_5";
 /// The Rust releases whose `std` has the private struct that the panic hook reads. Add one only if
 /// `only_constant_text_makes_a_dependencys_panic_an_overflow` passes with it.
 const PANIC_HOOK_RELEASES: [&str; 2] = ["1.95", "1.96"];
@@ -34,12 +36,18 @@ fn main() {
         let (option, _) = flag.rsplit_once('=').unwrap_or_default();
         flags.rsplit('\x1f').find(|other| other.starts_with(option)) == Some(flag)
     };
-    let is_sdk_only = flags.split('\x1f').any(|flag| flag == SDK_ONLY_FLAG);
+    let has_flag = |flag| flags.split('\x1f').any(|other| other == flag);
+    let is_sdk_only = has_flag(SDK_ONLY_FLAG);
     let covers_dependencies = is_effective(DEBUG_ASSERTIONS_FLAG) || is_sdk_only;
     if !covers_dependencies || !REQUIRED_FLAGS.into_iter().all(is_effective) {
         println!(
             "cargo::error=without the contract flags, arithmetic can wrap; run `meterchain contract build`, or add `{} {DEBUG_ASSERTIONS_FLAG}` to RUSTFLAGS",
             REQUIRED_FLAGS.join(" ")
+        );
+    }
+    if !has_flag(TOOLS_FLAG) {
+        println!(
+            "cargo::error=this SDK needs `meterchain` 0.5.0 or later to build and deploy; for Cargo alone, add `{TOOLS_FLAG}` to the flags in .cargo/config.toml or RUSTFLAGS"
         );
     }
     if !is_sdk_only {

@@ -12,6 +12,9 @@ pub const WASM_TARGET: &str = "wasm32-unknown-unknown";
 /// size keeps a small contract in one memory page. `scripts/build-contracts` has the same flags.
 const CONTRACT_FLAGS: [&str; 2] = ["-Coverflow-checks=on", "-Clink-arg=-zstack-size=32768"];
 
+/// Tells the SDK that this command knows the identities of indexes, and hashed tables.
+const TOOLS_FLAG: &str = "--cfg=meterchain_tools_0_5";
+
 /// Lets the SDK leave out `std`.
 const SDK_ONLY_FLAG: &str = "--cfg=meterchain_sdk_only";
 
@@ -35,7 +38,7 @@ pub fn list_contract_flags(is_sdk_only: bool, protocol_version: u32) -> Vec<&'st
         DEPENDENCY_FLAG
     };
     let version_flag = (protocol_version == 1).then_some(PROTOCOL_1_FLAG);
-    [&CONTRACT_FLAGS[..], &[mode_flag], version_flag.as_slice()].concat()
+    [&CONTRACT_FLAGS[..], &[TOOLS_FLAG, mode_flag], version_flag.as_slice()].concat()
 }
 
 /// Returns a `cargo` command of a toolchain that has [`WASM_TARGET`]: the one on `PATH`, or else

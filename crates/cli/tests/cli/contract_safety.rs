@@ -240,8 +240,23 @@ fn panic_hook_does_not_build_with_an_unchecked_rust_release() {
             "{build:?}"
         );
     }
-    let flags = "-Coverflow-checks=on -Clink-arg=-zstack-size=32768 --cfg=meterchain_sdk_only";
+    let flags = "-Coverflow-checks=on -Clink-arg=-zstack-size=32768 --cfg=meterchain_tools_0_5 --cfg=meterchain_sdk_only";
     build_with_version("1.960.0", Some(flags)).expect_success();
+}
+
+/// That command line would deploy indexes without identities, and hash tables that have rows.
+#[test]
+fn sdk_does_not_build_with_the_flags_of_release_0_4_0() {
+    let workspace = Workspace::new();
+    workspace.run_json("contract new game");
+    for mode_flag in ["--cfg=meterchain_sdk_only", "-Cdebug-assertions=on"] {
+        let flags = format!("-Coverflow-checks=on -Clink-arg=-zstack-size=32768 {mode_flag}");
+        let build = run_plain_cargo(&workspace, "game", Some(&flags));
+        assert!(
+            build.exit_code != Some(0) && build.stderr.contains("`meterchain` 0.5.0 or later"),
+            "{build:?}"
+        );
+    }
 }
 
 #[test]
