@@ -10,6 +10,9 @@ use crate::{
     TableAttribute, abort,
 };
 
+/// The host's limit, beyond which it fails any access.
+const MAX_ROW_KEY_BYTES: usize = 256;
+
 /// An ordered [`Table`] whose writes keep its indexes current.
 ///
 /// ```no_run
@@ -141,7 +144,7 @@ impl<K: Key, V: Data> IndexedTable<K, V> {
                 .as_ref()
                 .map(|value| index.encode_entry(key, value))
             {
-                Some(previous_entry) if previous_entry != entry => remove_row(&previous_entry),
+                Some(previous_entry) if previous_entry != entry => remove_entry(&previous_entry),
                 Some(_) if is_complete => continue,
                 _ => {}
             }
@@ -177,7 +180,7 @@ impl<K: Key, V: Data> IndexedTable<K, V> {
         if let Some(value) = read_value::<V>(&row_key) {
             for index in self.indexes {
                 index.prepare_write(&self.table);
-                remove_row(&index.encode_entry(key, &value));
+                remove_entry(&index.encode_entry(key, &value));
             }
             remove_row(&row_key);
         }
@@ -233,5 +236,13 @@ impl<K: Key, V: Data> IndexedTable<K, V> {
             (index.read_row(&table, &entry))
                 .filter(|(key, value)| index.encode_entry(key, value).starts_with(&prefix))
         })
+    }
+}
+
+/// A row that is older than an index can have an entry that is too long to exist. That row stops the
+/// build, so it must be possible to replace or remove it.
+fn remove_entry(entry: &[u8]) {
+    if entry.len() <= MAX_ROW_KEY_BYTES {
+        remove_row(entry);
     }
 }

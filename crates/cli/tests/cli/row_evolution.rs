@@ -154,6 +154,32 @@ fn index_is_built_again_after_a_version_without_it() {
         .expect_failure("table items became an index");
 }
 
+#[test]
+fn row_that_is_too_long_for_a_new_index_can_be_replaced_or_removed() {
+    let devnet = start_contract_devnet("");
+    let actions = r#"#[action] pub fn fill(start: u32, end: u32) { NAMES.set(&start, &"x".repeat(end as usize)) }
+        #[action] pub fn remove_name(id: u32) { NAMES.remove(&id) }"#;
+    let plain = r#"#[table] const NAMES: Table<u32, String> = Table::new("names");"#;
+    let indexed = r#"#[table] const NAMES: IndexedTable<u32, String> = IndexedTable::new("names", &[&INDEX]);
+        #[table] const INDEX: Index<u32, String, String> = Index::new("by_name", |_, name| name.clone());"#;
+    deploy_source(&devnet, &[plain, actions].concat(), "").expect_success();
+    // The entry of row 3 has exactly 256 bytes.
+    for (id, length) in [(1, 244), (2, 244), (3, 243)] {
+        fill_rows(&devnet, id, length);
+    }
+    deploy_source(&devnet, &[indexed, actions].concat(), "").expect_failure("row_limit_exceeded");
+    fill_rows(&devnet, 1, 2);
+    devnet.run_json(r#"contract call --devnet net --sender player0 quest remove_name {"id":2}"#);
+    devnet.run_json("contract build-indexes quest --devnet net");
+    fill_rows(&devnet, 3, 1);
+    let page = devnet.run_json("contract query quest by_name --devnet net");
+    let rows = page["rows"].as_array().unwrap();
+    assert_eq!(
+        Value::from_iter(rows.iter().map(|row| row["key"].clone())),
+        json!([["x", 3], ["xx", 1]])
+    );
+}
+
 /// The fixture is `create_source("", Some("item.price"), 1)`, built by release 0.4.0.
 #[test]
 fn rows_and_entries_of_an_earlier_sdk_stay_readable() {
