@@ -1,5 +1,7 @@
 //! Which closures identify an index by their text.
 
+use std::ops::Deref;
+
 use meterchain_sdk::abi::{IndexIdentity, MODULE_IDENTITY_PLACEHOLDER};
 use meterchain_sdk::prelude::*;
 
@@ -17,11 +19,12 @@ fn compute_rank(_: &(u8, u8), hero: &Hero) -> u8 {
 }
 
 macro_rules! get_identity {
-    ($key:ty: $($function:tt)*) => {{
+    ($key:ty: $($function:tt)*) => { get_identity!(Hero, $key: $($function)*) };
+    ($row:ty, $key:ty: $($function:tt)*) => {{
         #[table]
-        const INDEX: Index<(u8, u8), Hero, $key> = Index::new("index", $($function)*);
+        const INDEX: Index<(u8, u8), $row, $key> = Index::new("index", $($function)*);
         #[table]
-        const HEROES: IndexedTable<(u8, u8), Hero> = IndexedTable::new("heroes", &[&INDEX]);
+        const HEROES: IndexedTable<(u8, u8), $row> = IndexedTable::new("heroes", &[&INDEX]);
         HEROES.list_index_declarations::<1>()[0].identity
     }};
 }
@@ -54,6 +57,48 @@ fn any_other_function_has_the_identity_of_its_module() {
         get_identity!(u8: |_, hero| hero.level | hero.stats.0),
         get_identity!(u8: |_, hero| !hero.level),
         get_identity!(String: |_, hero| format!("{}", hero.level)),
+    ];
+    assert_eq!(identities, [MODULE_IDENTITY_PLACEHOLDER; _]);
+}
+
+#[test]
+fn field_that_deref_can_select_has_the_identity_of_its_module() {
+    #[derive(Data)]
+    struct Pet {
+        owner: Hero,
+    }
+
+    #[derive(Data)]
+    enum Versioned {
+        V1(Hero),
+    }
+
+    #[derive(Data)]
+    struct Stable {
+        pets: (u8, Pet),
+    }
+
+    impl Deref for Pet {
+        type Target = Hero;
+
+        fn deref(&self) -> &Hero {
+            &self.owner
+        }
+    }
+
+    impl Deref for Versioned {
+        type Target = Hero;
+
+        fn deref(&self) -> &Hero {
+            let Self::V1(hero) = self;
+            hero
+        }
+    }
+
+    let identities = [
+        get_identity!(Pet, u8: |_, pet| pet.level),
+        get_identity!(Versioned, u8: |_, hero| hero.level),
+        get_identity!(Stable, u8: |_, stable| stable.pets.1.level),
     ];
     assert_eq!(identities, [MODULE_IDENTITY_PLACEHOLDER; _]);
 }

@@ -3,6 +3,8 @@
 use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
+use core::marker::PhantomData;
+use core::ops::Deref;
 
 use crate::abi::{FieldDefault, Type};
 
@@ -17,6 +19,10 @@ pub trait Data: Sized {
     /// The `#[data(default)]` attribute of each field of a struct.
     #[doc(hidden)]
     const FIELD_DEFAULTS: &'static [FieldDefault] = &[];
+
+    /// Whether a path of fields from this type can run the contract's own implementation of `Deref`.
+    #[doc(hidden)]
+    const HAS_DEREF: bool = false;
 
     /// Appends the encoding to `output`.
     fn encode(&self, output: &mut Vec<u8>);
@@ -45,6 +51,23 @@ pub trait Data: Sized {
         Self::from_bytes(bytes)
     }
 }
+
+/// Tells whether the concrete type `T` implements `Deref`. If it does, the inherent constant hides
+/// that of [`WithoutDeref`].
+pub struct DerefProbe<T>(PhantomData<T>);
+
+impl<T: Deref> DerefProbe<T> {
+    #[doc(hidden)]
+    pub const IS_DEREF: bool = true;
+}
+
+/// The fallback of [`DerefProbe`].
+pub trait WithoutDeref {
+    #[doc(hidden)]
+    const IS_DEREF: bool = false;
+}
+
+impl<T> WithoutDeref for DerefProbe<T> {}
 
 macro_rules! implement_integers {
     ($($integer:ident)*) => {$(
@@ -162,6 +185,7 @@ macro_rules! implement_tuple {
     ($($element:ident $index:tt),*) => {
         impl<$($element: Data),*> Data for ($($element,)*) {
             const TYPE: Type = Type::Tuple(&[$($element::TYPE),*]);
+            const HAS_DEREF: bool = $($element::HAS_DEREF)||*;
 
             fn encode(&self, output: &mut Vec<u8>) {
                 $(self.$index.encode(output);)*

@@ -211,6 +211,18 @@ macro_rules! __expand_default {
 
 #[doc(hidden)]
 #[macro_export]
+macro_rules! __declare_has_deref {
+    ($name:ident $(, $field_type:ty)*) => {
+        const HAS_DEREF: bool = {
+            #[allow(unused_imports)]
+            use $crate::WithoutDeref as _;
+            $crate::DerefProbe::<$name>::IS_DEREF $(|| <$field_type as $crate::Data>::HAS_DEREF)*
+        };
+    };
+}
+
+#[doc(hidden)]
+#[macro_export]
 macro_rules! __expand_data {
     (
         $(#[$attribute:meta])* $visibility:vis struct $name:ident {
@@ -223,6 +235,8 @@ macro_rules! __expand_data {
                 stringify!($name),
                 &[$((stringify!($field), <$field_type as $crate::Data>::TYPE)),+],
             );
+
+            $crate::__declare_has_deref!($name $(, $field_type)+);
 
             const FIELD_DEFAULTS: &'static [$crate::abi::FieldDefault] =
                 &[$($crate::__expand_default!(@describe $field_type; $($field_attribute)*)),+];
@@ -255,6 +269,8 @@ macro_rules! __expand_data {
         impl $crate::Data for $name {
             const TYPE: $crate::abi::Type =
                 $crate::abi::Type::Enum(stringify!($name), &[$(stringify!($variant)),+]);
+
+            $crate::__declare_has_deref!($name);
 
             fn encode(&self, output: &mut $crate::prelude::Vec<u8>) {
                 output.push(match self { $(Self::$variant => Self::$variant as u8),+ });
@@ -293,6 +309,8 @@ macro_rules! __expand_data {
                         ),
                     )),+],
                 );
+
+                $crate::__declare_has_deref!($name);
 
                 fn encode(&self, output: &mut $crate::prelude::Vec<u8>) {
                     output.push(match self { $(Self::$variant { .. } => __Tag::$variant as u8),+ });

@@ -24,7 +24,7 @@ const PROGRESS_PREFIX: &str = ".index\0";
 /// `contract deploy` builds an index whose definition may have changed, and reading it aborts with
 /// [`SdkError::IndexIncomplete`](crate::SdkError::IndexIncomplete) until then. An index with
 /// `#[table]` whose closure only selects fields, such as `|_, hero| (hero.class.clone(), hero.level)`,
-/// changes only with that text. Any other index may change with each new module.
+/// changes only with that text, unless a type in the row implements `Deref`. Any other index may change with each new module.
 pub type Index<K, V, I> = IndexOf<fn(&K, &V) -> I>;
 
 /// An [`Index`] with any type of key.
@@ -78,7 +78,8 @@ impl<K: Key, V: Data, I: Key> Index<K, V, I> {
     #[doc(hidden)]
     pub const fn declare(mut index: Self, attribute: TableAttribute) -> Self {
         index.declaration.is_listed = true;
-        if let Some(identity) = attribute.identity {
+        // What looks like a field may be the result of a `Deref`, which can change elsewhere.
+        if let (Some(identity), false) = (attribute.identity, V::HAS_DEREF) {
             index.declaration.identity = identity;
         }
         index

@@ -79,6 +79,8 @@ pub use table::{AnyTable, MissingTableAttribute, Rows, Table};
 #[doc(hidden)]
 pub use call::{ActionOutput, decode_argument, finish_arguments, read_arguments, return_output};
 #[doc(hidden)]
+pub use data::{DerefProbe, WithoutDeref};
+#[doc(hidden)]
 pub use meterchain_sdk_macros::{__export, __keep_in_dependency};
 #[doc(hidden)]
 pub use {debug_log::write_log, table::TableAttribute, view_guard::enter_view};
