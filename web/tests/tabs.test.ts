@@ -227,7 +227,7 @@ describe.each(BROWSER_NAMES)("in %s", (browserName) => {
   });
 
   describe("a transaction that an earlier release has stored", () => {
-    type LegacyState = "entry_of_0_3_0" | "entry" | "marker" | "backup" | "removal";
+    type LegacyState = "entry_of_0_3_0" | "entry" | "marker" | "backup" | "removal" | "running_call";
 
     async function storeTransaction(
       page: Page,
@@ -243,6 +243,7 @@ describe.each(BROWSER_NAMES)("in %s", (browserName) => {
           [`meterchain/pending/${id}`]: `${chainId} ${transaction} ${callId}`,
         }),
         ...(states.includes("marker") && { [`meterchain/backup/${id}`]: "" }),
+        ...(states.includes("running_call") && { [`meterchain/call/${callId}`]: "0" }),
       };
       const outbox = [
         ...(states.includes("backup") ? [{ id, transaction, chainId, callId }] : []),
@@ -281,6 +282,21 @@ describe.each(BROWSER_NAMES)("in %s", (browserName) => {
         expect(await readStorage(page, "meterchain-outbox")).toBe("[[],{}]");
       },
     );
+
+    test("is not sent after the open page that stored it has reported its refusal", async () => {
+      const { account, page, runScript } = await openPlayerPage();
+      const transaction = await signRoll(account);
+      await storeTransaction(page, transaction, ["entry", "marker", "backup", "running_call"]);
+      expect(await runScript("return callRoll()")).toBe("transaction_pending");
+      const backups = await readRecords(page, "meterchain-outbox");
+      await storeTransaction(page, transaction, ["removal"]);
+      await runScript(`await new Promise((resolve) => {
+        void client.watchTransactions({ onPending: (transactions) => transactions.length === 0 && resolve() });
+      })`);
+      expect(await client.getTransaction(transaction.id)).toMatchObject({ status: "unknown" });
+      // A deletion of the backup could have removed the record of the refusal.
+      expect(backups).toHaveLength(1);
+    });
 
     test("stays there until the import is on disk", async () => {
       const { account, page, runScript } = await openPlayerPage();

@@ -25,7 +25,7 @@ import {
   writeCall,
   writeReplacement,
 } from "./call-records.js";
-import { BACKUP_NAME, type BackupRecord, importLegacyCalls } from "./legacy-calls.js";
+import { BACKUP_NAME, type BackupRecord, importLegacyCalls, isImportedCall } from "./legacy-calls.js";
 
 const DATABASE_NAME = "meterchain-calls";
 /** How long an outcome waits for the removal of its record, and the interval between failed removals. */
@@ -145,6 +145,13 @@ export class CallStore {
     });
   }
 
+  /** Keeps the call from reporting the refusal of its copy as final. Returns false if its transaction must not be sent. */
+  async shareCall(call: StoredCall): Promise<boolean> {
+    // A page of release 0.4.0 records such a report only in its backup.
+    if (isImportedCall(call.callId) && this.#store instanceof IndexedStore) await this.#readLegacyCalls(true);
+    return this.updateCall(call, { isShared: true });
+  }
+
   /** Sets `fields` if the call still has the same transaction, and returns whether it has. */
   updateCall({ callId, transaction }: StoredCall, fields: Partial<CallRecord>): Promise<boolean> {
     return this.#store.updateEntries((entries) => {
@@ -220,14 +227,15 @@ export class CallStore {
 
   /** A page of an earlier release may still be open and add entries, but only a crash leaves one in the backup alone. */
   #importLegacyCalls(): Promise<void> {
-    const importCalls = async () => {
-      const backups = this.#hasUnreadBackup
-        ? await readLegacyRecords<BackupRecord>(BACKUP_NAME, this.#timeoutMs)
-        : [];
-      await importLegacyCalls(this.#store, this.#legacyEntries, backups, this.#timeoutMs);
-      this.#hasUnreadBackup = false;
-    };
-    return (this.#import ??= importCalls().finally(() => (this.#import = undefined)));
+    return (this.#import ??= this.#readLegacyCalls(this.#hasUnreadBackup).finally(
+      () => (this.#import = undefined),
+    ));
+  }
+
+  async #readLegacyCalls(includesBackup: boolean): Promise<void> {
+    const backups = includesBackup ? await readLegacyRecords<BackupRecord>(BACKUP_NAME, this.#timeoutMs) : [];
+    await importLegacyCalls(this.#store, this.#legacyEntries, backups, this.#timeoutMs);
+    this.#hasUnreadBackup = false;
   }
 }
 

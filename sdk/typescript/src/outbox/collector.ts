@@ -61,12 +61,7 @@ export class Collector {
     const { transaction } = submission;
     const call = (await this.#calls.readSnapshot()).calls.get(transaction.id);
     const isDue = performance.now() >= (resendTimes.get(transaction) ?? 0);
-    if (
-      call &&
-      !call.refusal &&
-      isDue &&
-      (call.isShared ?? (await this.#calls.updateCall(call, { isShared: true })))
-    )
+    if (call && !call.refusal && isDue && (call.isShared ?? (await this.#calls.shareCall(call))))
       await submitUntilDecided(this.#transport, [submission], timeoutMs);
     else await pollSubmission(this.#transport, submission, POLL_INTERVAL_MS);
     return call;
