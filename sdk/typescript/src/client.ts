@@ -392,11 +392,10 @@ export class Client {
     if (action.keyChange) action = await this.#bindKeyChange(signer, action);
     const { transaction } = await this.#planner.requestPlan({ ...options, sender: signer.account, action });
     const { chain_id } = await this.#planner.getCachedChain();
-    const refusedTransaction =
-      transaction.incarnation === undefined
-        ? undefined
-        : await this.#outbox.takeRefusedTransaction(createIntent(signer, action), chain_id);
-    return signTransaction(chain_id, copyIdentity(transaction, refusedTransaction), signer.keys);
+    const signCopy = (original?: SignedTransaction) =>
+      signTransaction(chain_id, copyIdentity(transaction, original), signer.keys);
+    if (transaction.incarnation === undefined) return signCopy();
+    return this.#outbox.signRetry(createIntent(signer, action), chain_id, signCopy);
   }
 
   /**

@@ -92,6 +92,43 @@ test("a retry takes a new key once the refused transaction has expired", async (
   expect(countIdentities(node)).toBe(2);
 });
 
+test("a retry that the wallet declines to sign leaves the key to the next one", async () => {
+  const { node, acceptSubmissions } = createNode();
+  const { client, heal } = await connectPlayer([node]);
+  await getOutcome(client.sendAction(PLAYER, heal));
+  const error = new Error("declined");
+  const keys = PLAYER.keys.map(({ publicKey }) => ({ publicKey, signMessage: () => Promise.reject(error) }));
+  expect(await getOutcome(client.signAction({ ...PLAYER, keys }, heal))).toBe(error);
+  acceptSubmissions();
+  expect(await getOutcome(client.sendAction(PLAYER, heal))).toEqual(EXECUTED.receipt);
+  expect(countIdentities(node)).toBe(1);
+});
+
+test("a signed retry that has not been submitted stops an identical call", async () => {
+  const { node, acceptSubmissions } = createNode();
+  const { client, heal } = await connectPlayer([node]);
+  await getOutcome(client.sendAction(PLAYER, heal));
+  acceptSubmissions();
+  const transaction = await client.signAction(PLAYER, heal);
+  const outcome = await getOutcome(client.sendAction(PLAYER, heal));
+  expect(outcome).toMatchObject({ code: "transaction_pending", transaction });
+  expect(await getOutcome(client.submitTransaction(transaction))).toEqual(EXECUTED.receipt);
+  expect(countIdentities(node)).toBe(1);
+});
+
+test.each(["sendAction", "signAction"] as const)(
+  "after a discarded signed retry, %s learns that another copy has run",
+  async (method) => {
+    const { node } = createNode();
+    const { client, heal } = await connectPlayer([node]);
+    await getOutcome(client.sendAction(PLAYER, heal));
+    node.result = { status: "unknown" };
+    await client.signAction(PLAYER, heal);
+    node.result = EXECUTED;
+    expect(await getOutcome(client[method](PLAYER, heal))).toMatchObject({ code: "transaction_pending" });
+  },
+);
+
 test("of two concurrent calls, only one is the retry", async () => {
   const { node, acceptSubmissions } = createNode();
   const { sendAction } = await connectTab(node);

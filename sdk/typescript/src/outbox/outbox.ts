@@ -45,8 +45,10 @@ export class Outbox {
   readonly #calls: CallStore;
   readonly #collector: Collector;
   readonly #watchers = new Set<Watcher>();
-  /** The refused transactions whose key a call or a signed transaction of this client has taken. */
+  /** The refused transactions whose key a call or a submission of this client has taken. */
   readonly #retriedIds = new Set<string>();
+  /** The signed copies of refused transactions, by id, which the application has not submitted and may have discarded. */
+  readonly #unsubmittedRetries = new Map<string, SignedTransaction>();
 
   constructor(transport: Transport, storage: Entries | undefined) {
     this.#transport = transport;
@@ -73,6 +75,10 @@ export class Outbox {
         if (!storedCall.refusal && !(await this.#collectCall(storedCall)))
           throw new PendingTransactionError(this.#collector.createCopy(storedCall));
       refusedTransaction = await this.#takeRefusal(storedCalls);
+      for (const { transaction } of refusedTransaction ? [] : storedCalls) {
+        const signedRetry = this.#unsubmittedRetries.get(transaction.id);
+        if (signedRetry) throw new PendingTransactionError(signedRetry);
+      }
       return await sendCall({
         chainId,
         refusedTransaction,
@@ -89,17 +95,34 @@ export class Outbox {
     }
   }
 
-  /** Returns a refused transaction for `intent` that may still run. The caller signs one with the same idempotency key. */
-  async takeRefusedTransaction(intent: Intent, chainId: string): Promise<SignedTransaction | undefined> {
+  /** Passes `signCopy` a refused transaction for `intent` that may still run, if any, whose idempotency key it must reuse. */
+  async signRetry(
+    intent: Intent,
+    chainId: string,
+    signCopy: (original: SignedTransaction | undefined) => Promise<SignedTransaction>,
+  ): Promise<SignedTransaction> {
     // Without a storage, no refusal is reported before the expiry.
     const calls = (await this.#calls.listCalls(intent).catch(ignoreStorageError)) ?? [];
-    return this.#takeRefusal(calls.filter(({ transaction }) => transaction.chainId === chainId));
+    const original = await this.#takeRefusal(
+      calls.filter(({ transaction }) => transaction.chainId === chainId),
+    );
+    try {
+      const signed = await signCopy(original);
+      if (original) this.#unsubmittedRetries.set(original.id, signed);
+      return signed;
+    } finally {
+      if (original) this.#retriedIds.delete(original.id);
+    }
   }
 
   async #takeRefusal(calls: StoredCall[]): Promise<SignedTransaction | undefined> {
     for (const call of calls) {
       const { id } = call.transaction;
       if (!call.refusal || this.#retriedIds.has(id)) continue;
+      if (this.#unsubmittedRetries.has(id)) {
+        await this.#collectCall(call);
+        continue;
+      }
       this.#retriedIds.add(id);
       let isTaken = false;
       try {
@@ -117,6 +140,7 @@ export class Outbox {
     const submission = new Submission(this.#collector.createCopy(call));
     await pollSubmission(this.#transport, submission, 0);
     if (!submission.result) return false;
+    this.#unsubmittedRetries.delete(call.transaction.id);
     const replacement = await this.#finishSubmission(submission, 0);
     if (replacement ?? mayHaveExecuted(submission.result))
       throw new PendingTransactionError(replacement ?? submission.transaction);
@@ -180,6 +204,7 @@ export class Outbox {
 
   async submitBatch(transactions: readonly SignedTransaction[], timeoutMs: number): Promise<Outcome[]> {
     const deadline = performance.now() + timeoutMs;
+    for (const { id } of transactions) if (this.#unsubmittedRetries.delete(id)) this.#retriedIds.add(id);
     const storedCalls = transactions.every(isUnsent)
       ? undefined
       : (await this.#calls.readSnapshot().catch(ignoreStorageError))?.calls;
