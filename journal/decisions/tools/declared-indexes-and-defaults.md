@@ -24,7 +24,8 @@ The contract must know by itself, from the first call after an activation, wheth
 
 A module cannot contain its own digest when it is compiled, so `contract build` writes it over a placeholder, which the
 SDK reads with a volatile load. Every command that deploys refuses a module that still has the placeholder. Operators are not
-selections, because a row's type can overload them. A hand-written `Deref`, `Clone` or `Data` that changes its meaning is not detected.
+selections, because a row's type can overload them. A row with a `Deref` has none either, since [a review](../../reviews/rows-and-browser-store.md).
+A hand-written `Clone` or `Data` that changes its meaning is not detected.
 
 The earlier entry rejected a progress row because a version without the index cannot clear it. Making every plain write check for
 such a row would cost 6,000 fuel, a tenth of a `roll`. But `deploy` knows the history: after such a version it derives another
