@@ -38,7 +38,12 @@ pub fn list_contract_flags(is_sdk_only: bool, protocol_version: u32) -> Vec<&'st
         DEPENDENCY_FLAG
     };
     let version_flag = (protocol_version == 1).then_some(PROTOCOL_1_FLAG);
-    [&CONTRACT_FLAGS[..], &[TOOLS_FLAG, mode_flag], version_flag.as_slice()].concat()
+    [
+        &CONTRACT_FLAGS[..],
+        &[TOOLS_FLAG, mode_flag],
+        version_flag.as_slice(),
+    ]
+    .concat()
 }
 
 /// Returns a `cargo` command of a toolchain that has [`WASM_TARGET`]: the one on `PATH`, or else
