@@ -17,8 +17,7 @@ Each was reproduced on real processes, and has a test that failed before its fix
 | After a refusal whose hidden copy ran, a retry paid twice if a wallet had declined a `signAction` in between | The idempotency key stayed reserved | It is released. `retries.test.ts` |
 | The same if the result of that `signAction` was discarded | Likewise | `sendAction` reports the signed transaction as pending, and both methods notice a copy that has run. `retries.test.ts` |
 
-The first fix could not be a check in the module: the old command accepts every module that an old node does. Sharing the key
-between a signed transaction and a later call was rejected for the last one, because two intended purchases would then get one receipt.
+For the last one, sharing the key between a signed transaction and a later call was rejected, because two intended purchases would then get one receipt.
 
 ## What held
 
@@ -26,7 +25,7 @@ between a signed transaction and a later call was rejected for the last one, bec
 |---|---|---|
 | Upgrade from 0.4.0 | 5,000 writes to a table with a listed and an unlisted index, and to a declared and an undeclared table with text keys. Then the contract was upgraded on the old node, then the node, then the protocol | Rows, index, views and export equalled a model |
 | A forgotten step | The old SDK; its old version in `Cargo.toml`; no `#[table]`; no `ordered` on either table; a rollback to a module without the appended fields | All refused |
-| Builds | `deploy` killed twice in mid-build, with a rollback in between; writes during a stopped and a running build; a version without the index; an exhausted quota, and allowance | Refused as `index_incomplete` until complete, then exact. With the first row, 65 comparisons |
+| Builds | `deploy` killed twice in mid-build, with a rollback in between; writes during a stopped and a running build; a version without the index; an exhausted quota, and allowance | Refused as `index_incomplete` until complete, then exact. This script, which includes the two rows above, made 65 comparisons |
 | Pending deployments | 5 pairs of a changed, removed or restored index, the second replacing the first, beside writes | Exact order each time |
 | Other declarations | Negative and optional defaults; tables in a library crate, with and without LTO; 104 hashed keys with empty texts, the bytes 0 and 1 and URL syntax, by key, prefix and page | Correct |
 | Import | The game of 0.4.0 with a guest and a pending pack, and 20 pending transfers. The browser was killed before the upgrade, and 0.3 s after three new tabs had opened | The same guest and key; the pack and each transfer ran once, across the switch to protocol 5 |
