@@ -78,6 +78,11 @@ pub enum Body {
     Reserved(u64),
     /// Keeps the sender from falling silent, and can decline its turns without a signed vote.
     Status(Availability),
+    /// Declines a turn before it begins.
+    Decline {
+        /// The view that the sender leads.
+        view: u64,
+    },
 }
 
 /// What a producer knows about the epoch. Only the certificates can be verified.
@@ -236,6 +241,11 @@ impl<A: Application> ControlActor<A> {
             }
             Body::Beacon { .. } | Body::Reserved(_) => {}
             _ if epoch != self.sender.epoch => {}
+            Body::Decline { view } => {
+                if let Some(index) = self.participants.position(&key) {
+                    (self.turns).update(|monitor, _| monitor.record_decline(index, view));
+                }
+            }
             Body::PollRequest { nonce } => {
                 emit_event(NodeEvent::PollRequestReceived);
                 self.status.record_peer_start();

@@ -113,10 +113,13 @@ impl TurnMonitor {
             BUILD_START_TIMEOUT + self.quorum_round_trip + (usual_duration - SLOT) / 2;
         let has_started = record.has_build || record.has_proposal;
         let is_start_overdue = can_blame_peers && !has_started && turn.age >= start_timeout;
-        let has_availability = |index, expected| self.liveness.get_availability(index) == expected;
+        let has_availability =
+            |index, expected| self.liveness.get_availability(index) == Some(expected);
         let is_stalled = |index| is_long && has_availability(index, Availability::Stalled);
         let is_abstaining = |index| has_availability(index, Availability::NotVoting);
         let has_nullified = |index| record.nullify_times.contains_key(&index);
+        // A leader of release 0.4.0 cannot report a hung disk.
+        let may_be_stalled = is_long && self.liveness.get_availability(turn.leader).is_none();
         // One that abstains will vote soon, so it counts only against a view that is in doubt.
         let absent_indexes = (0..self.epoch.producers.len()).filter(|&index| {
             is_silent(index)
@@ -134,6 +137,7 @@ impl TurnMonitor {
         } else if record.is_refused
             || is_awaiting_leader
                 && (is_stalled(turn.leader)
+                    || may_be_stalled
                     || is_abstaining(turn.leader)
                     || has_nullified(turn.leader))
         {
@@ -212,19 +216,49 @@ impl TurnMonitor {
         });
     }
 
-    /// Returns why the leader of `view` is skipped for its reputation. Its draft runs during the
+    /// Returns why the leader of `view` is skipped without a wait. Its draft runs during the
     /// previous view, so this uses nothing of that one, and the leader can ask before it starts.
     pub fn find_skip_reason(&mut self, view: u64, now: SystemTime) -> Option<SkipReason> {
         self.rate_votes(view.saturating_sub(1), now);
         let leader = self.epoch.get_leader_index(view)?;
+        let is_declined = self
+            .views
+            .get(&view)
+            .is_some_and(|record| record.is_refused);
         (self.reputation)
             .find_skip_reason(leader, view, |index| !self.liveness.is_silent(index))
             .filter(|_| !self.is_rotation_lost())
+            .or(is_declined.then_some(SkipReason::Declined))
     }
 
-    /// Returns whether `view` is current, and its leader is skipped for its reputation.
+    /// Returns whether `view` is current, and its leader is skipped without a wait.
     pub fn is_skipped(&self, view: u64) -> bool {
         (self.turn.as_ref()).is_some_and(|turn| turn.view == view && turn.skip_reason.is_some())
+    }
+
+    /// Declines this producer's next turn if its last one failed, and returns that view. Its peers
+    /// may not know of the failure, and would learn of the decline a round trip later from its vote.
+    pub fn decline_next_turn(&mut self) -> Option<u64> {
+        let own_index = self.liveness.own_index;
+        let current_view = self.turn.as_ref()?.view;
+        let view = (current_view + 1..=current_view + VIEW_WINDOW)
+            .find(|view| self.epoch.get_leader_index(*view) == Some(own_index))?;
+        let is_reachable = |index| !self.liveness.is_silent(index);
+        let reason = (self.reputation).find_skip_reason(own_index, view, is_reachable);
+        (reason == Some(SkipReason::FailedTurns)
+            && !self.is_rotation_lost()
+            && self.views.get(&view).is_none_or(|record| !record.has_build))
+        .then(|| {
+            self.record_decline(own_index, view);
+            view
+        })
+    }
+
+    /// Records that the producer `index` makes no block for `view`, if it leads that one.
+    pub fn record_decline(&mut self, index: usize, view: u64) {
+        if self.epoch.get_leader_index(view) == Some(index) {
+            self.record_verdict(view, false);
+        }
     }
 
     /// Records that `producer`, or else this one, is about to execute a block for `view`.

@@ -30,12 +30,13 @@ struct Peer {
 
 pub(crate) struct Liveness {
     peers: Vec<Peer>,
-    own_index: usize,
+    pub(super) own_index: usize,
 }
 
 impl Liveness {
     pub fn new(producer_count: usize, own_index: usize) -> Self {
-        let peers = vec![Peer::default(); producer_count];
+        let mut peers = vec![Peer::default(); producer_count];
+        peers[own_index].availability = Some(Availability::Ready);
         Self { peers, own_index }
     }
 
@@ -70,8 +71,8 @@ impl Liveness {
         index != self.own_index && peer.silence >= timeout
     }
 
-    pub(super) fn get_availability(&self, index: usize) -> Availability {
-        (self.peers[index].availability).unwrap_or(Availability::Ready)
+    pub(super) fn get_availability(&self, index: usize) -> Option<Availability> {
+        self.peers[index].availability
     }
 }
 

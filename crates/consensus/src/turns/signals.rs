@@ -35,6 +35,9 @@ pub(crate) async fn send_statuses(
             Some(_) if is_stalled => Availability::Stalled,
             Some(_) => Availability::Ready,
         });
+        if let Some(view) = turns.update(|monitor, _| monitor.decline_next_turn()) {
+            control.send(&Recipients::All, Body::Decline { view });
+        }
         clock.sleep(STATUS_INTERVAL).await;
     }
 }

@@ -188,12 +188,17 @@ fn silence_of_more_than_f_producers_ends_no_view_and_costs_the_leader_no_turn() 
 }
 
 #[test]
-fn leader_of_release_0_4_may_be_silent_between_its_heartbeats() {
-    let mut fixture = Fixture::new();
-    fixture.monitor.liveness.record_closed_connection(0);
-    fixture.monitor.liveness.record_bytes(0);
-    fixture.silent_indexes = vec![0];
-    assert_eq!(fixture.wait_for_expiry(), (900, SkipReason::Silent));
+fn leader_of_release_0_4_may_be_silent_between_its_heartbeats_but_gets_no_long_view() {
+    for (silent_indexes, expected) in [
+        (vec![0], (900, SkipReason::Silent)),
+        (vec![], (1_000, SkipReason::Declined)),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.monitor.liveness.record_closed_connection(0);
+        fixture.monitor.liveness.record_bytes(0);
+        fixture.silent_indexes = silent_indexes;
+        assert_eq!(fixture.wait_for_expiry(), expected);
+    }
 }
 
 #[test]
@@ -324,6 +329,11 @@ fn turn_that_fails_late_is_retried_after_two_rotations() {
     fixture.silent_indexes = vec![0];
     fixture.nullify_view();
     fixture.silent_indexes.clear();
+    fixture.advance_ticks(1);
+    assert_eq!(
+        fixture.monitor.create_report(0).skip_reason,
+        Some(SkipReason::FailedTurns)
+    );
     assert_eq!(fixture.count_turns(1, |_| Vec::new())[0], 0);
     assert_eq!(fixture.count_turns(3, |_| Vec::new())[0], 3);
 }
@@ -341,6 +351,30 @@ fn producer_declines_one_turn_after_a_small_block_and_three_after_the_next() {
         for &expected in expected_turn_counts {
             assert_eq!(fixture.count_turns(1, |_| Vec::new())[OWN_INDEX], expected);
         }
+    }
+}
+
+#[test]
+fn failed_leader_declines_its_next_turn_in_advance_unless_its_draft_has_begun() {
+    for has_build in [false, true] {
+        let mut fixture = Fixture::new();
+        (0..OWN_INDEX).for_each(|_| fixture.finalize_view(&[]));
+        fixture.monitor.record_small_block(fixture.view);
+        let view = fixture.view + PRODUCER_COUNT as u64;
+        (0..10).for_each(|_| fixture.finalize_view(&[]));
+        if has_build {
+            fixture.monitor.record_build(None, view);
+        }
+        assert_eq!(
+            fixture.monitor.decline_next_turn(),
+            (!has_build).then_some(view)
+        );
+    }
+    for (index, expected) in [(1, Some(SkipReason::Declined)), (2, None)] {
+        let mut fixture = Fixture::new();
+        fixture.monitor.record_decline(index, fixture.view + 1);
+        fixture.finalize_view(&[]);
+        assert_eq!(fixture.monitor.find_expiry(), expected);
     }
 }
 
