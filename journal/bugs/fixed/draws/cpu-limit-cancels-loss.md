@@ -21,7 +21,7 @@ the bug, and gave these counts in two runs of 50 flips each. They include draws 
 | Once it has used 4 ms | 3, 1 | 26, 29 |
 | From the draw on (chosen) | 1, 2 | 28, 25 |
 
-A node that has not detected a limit now [waits for 4 ms](../../open/request-prolongs-failover.md).
+A node that has not detected a limit now [waits for 4 ms](request-prolongs-failover.md).
 
 **What remained.** A run with a smaller reservation has no extension in its first 16 ms. A stop can also come before the
 request has left, or last for over 1 s. Extending every view with a draw would make nearly every failover take 1 s.

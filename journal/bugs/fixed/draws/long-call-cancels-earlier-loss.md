@@ -8,7 +8,7 @@ view was lost.
 
 **Partial fix.** A node counts as limited [for up to a day](stopped-run-prolongs-failover.md) once a run or a replay was stopped for over 32 ms and for longer than it ran.
 As leader, it then requests an extension for every heavy run after its block's first draw. Doing so on every leader would make
-[more failovers](../../open/request-prolongs-failover.md) take 1 s. Stopped runs without a draw have debts of their own, which postpone
+[more failovers](request-prolongs-failover.md) take 1 s. Stopped runs without a draw have debts of their own, which postpone
 only heavy runs after a draw, so that they do not [delay light calls](../scheduling/long-draws-delay-light-calls.md) further.
 
 These are single runs on a busy machine. A cancelled flip is one that was streamed in a view without a notarization.

@@ -3,7 +3,7 @@
 **Found by** a tester of draws. A player sent a coin flip and 16 calls that each emit 15 KB if it has lost. Among four producers
 at 10 Mbit/s, it won 148 of 220 flips, and 62 of 100 on release 0.3.0.
 
-**Cause.** The leader [announced a chunk](../../open/large-receipt-cancels-loss.md) by its largest receipt, but its beacons wait behind
+**Cause.** The leader [announced a chunk](large-receipt-cancels-loss.md) by its largest receipt, but its beacons wait behind
 all of them.
 
 **Fix.** Once a block has a draw, the leader sums the bytes of each receipt beyond 256, across chunks, and announces every 16 KiB.

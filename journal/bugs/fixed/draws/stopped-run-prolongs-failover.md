@@ -4,7 +4,7 @@
 and some heavy calls, 17 of 21 failovers after short pauses took 1.2 s instead of 0.2 s, and 6 of 6 on shared cores. None of 17 did before.
 
 **Cause.** One stopped run made a node count as limited for a day. It then requests an extension in nearly every view, which
-[replaces the check of its beacons](../../open/request-prolongs-failover.md). The fix stays, because cancelled losses were worse.
+[replaces the check of its beacons](request-prolongs-failover.md). The fix stays, because cancelled losses were worse.
 
 **Partial fix.** A first detection lasts for 256 blocks, and each further one within a day nine times as long. A single pause then
 costs two minutes, and a real limit reaches a day with its fourth detection. Ending the state at a run that was not stopped was
@@ -16,4 +16,4 @@ rejected, because a player could send such runs.
 
 **Fix.** See [no time stop after a draw](../../../decisions/scheduling/no-time-stop-after-a-draw.md). The detection of CPU limits and the requests for more time are deleted, so no earlier run changes when a failed leader is skipped.
 
-**Tests.** Those of [the requests](../../open/request-prolongs-failover.md).
+**Tests.** Those of [the requests](request-prolongs-failover.md).

@@ -9,7 +9,7 @@ suspends the check of the beacons.
 
 **Fix.** Only the bytes beyond 2 KiB count. In one run of the tester's script, 8 failovers then took at most 0.24 s, and p99 was 548 ms.
 
-**Cost.** A batch of receipts of up to 2 KiB each is announced only [in a burst](../../open/burst-of-entries-cancels-loss.md). A game whose usual
-receipts are larger still has [slow failovers](../../open/request-prolongs-failover.md).
+**Cost.** A batch of receipts of up to 2 KiB each is announced only [in a burst](../draws/burst-of-entries-cancels-loss.md). A game whose usual
+receipts are larger still has [slow failovers](../draws/request-prolongs-failover.md).
 
 **Test.** `only_large_receipts_cause_an_announcement`. It checks the sum, not a failover.

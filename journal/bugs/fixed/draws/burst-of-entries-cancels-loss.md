@@ -1,11 +1,11 @@
 # A burst of small receipts or of large calls cancels a loss on links of 100 Mbit/s
 
-Status: open.
+Status: fixed. All but the last paragraph describes release 0.4.0.
 
 **Found by** a tester of draws. A player sent a coin flip and either hundreds of calls that emit 1,900 bytes after a loss, or calls
 of 30 KB that overflow after a win, and so are left out of the block. Release 0.3.0 has no protection either.
 
-**Cause.** Only [a receipt's bytes beyond 2 KiB](../fixed/node/ordinary-events-prolong-failover.md) were announced. The beacons waited behind
+**Cause.** Only [a receipt's bytes beyond 2 KiB](../node/ordinary-events-prolong-failover.md) were announced. The beacons waited behind
 bytes that existed only after a loss, so the view was lost and the flip drew again.
 
 **Partial fix.** After a block's first draw, the leader also announces every 96 KiB of entries beyond twice the median size of the
@@ -31,3 +31,5 @@ failovers, against at most 0.3 s before.
 
 **Test.** `burst_of_ordinary_receipts_keeps_its_draws_at_50_mbit` and `usual_block_size_follows_only_a_majority_of_the_latest_blocks`.
 No test has the rejected calls. `known_issue_small_burst_of_ordinary_receipts_keeps_its_draws_at_3_mbit` is expected to fail.
+
+**Fix.** [No view ends because of its duration](../../../decisions/consensus/view-deadline.md). The announcements are gone. The unexplained 56% came from the player's own calls, which raised the median block size. `burst_of_later_calls_on_a_thin_link_cancels_no_draw` is the test.
