@@ -61,6 +61,8 @@ pub enum Fault {
     Partition,
     /// Only the packets from these machines to the rest are held.
     OneWayPartition,
+    /// A [`Self::Partition`] of whoever leads the view after the last final block when it starts.
+    IsolatedLeader,
     /// Mesh messages are dropped and relay connections fail at this rate.
     MessageLoss { percent: u32 },
     /// Packets are delayed by up to this long, which reorders them across connections.

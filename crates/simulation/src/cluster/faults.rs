@@ -58,6 +58,19 @@ impl Cluster<'_> {
                     }
                 }
             }
+            Fault::IsolatedLeader => {
+                if is_active {
+                    let leader = head
+                        .epoch
+                        .get_leader(head.get_next_parent_view() + 1)
+                        .unwrap();
+                    let mut names = self.machines.iter().map(|machine| &machine.name);
+                    self.isolated_index =
+                        names.position(|name| name == leader.name.as_str()).unwrap();
+                }
+                let others = Vec::from_iter(0..self.machines.len());
+                self.set_partitioned(self.isolated_index, &others, is_active);
+            }
             Fault::ExpectedHalt => self.checker.lock().is_halt_expected = is_active,
             _ => {}
         }

@@ -65,6 +65,8 @@ pub(crate) struct Cluster<'a> {
     machines: Vec<Arc<Machine>>,
     services: Vec<Service>,
     process_count: usize,
+    /// The machine of the latest [`Fault::IsolatedLeader`].
+    isolated_index: usize,
     /// The sums over the running processes at the last check of the pools.
     pending_count: usize,
     fork_switch_count: u64,
@@ -119,6 +121,7 @@ impl<'a> Cluster<'a> {
             network: Arc::default(),
             machines,
             process_count: 0,
+            isolated_index: 0,
             pending_count: 0,
             fork_switch_count: 0,
             submissions: SubmissionLog::default(),
