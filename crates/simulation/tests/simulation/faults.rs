@@ -11,6 +11,8 @@ fn add_repeated_partitions(scenario: &mut Scenario, partition_count: u64) {
             [0, 1 + index as usize % 3],
             Fault::Partition,
         );
+        // Without a quorum nobody gives the view up, so the others must reconnect before its leader.
+        scenario.add_fault(5_100 + index * 3_000, 300, [], Fault::IsolatedLeader);
     }
 }
 
