@@ -111,8 +111,9 @@ impl TurnMonitor {
         let is_silent = |index| is_silence_decisive && self.liveness.is_silent(index);
         let start_timeout =
             BUILD_START_TIMEOUT + self.quorum_round_trip + (usual_duration - SLOT) / 2;
-        let has_started = record.has_build || record.has_proposal;
-        let is_start_overdue = can_blame_peers && !has_started && turn.age >= start_timeout;
+        let may_have_started =
+            record.has_build || record.has_proposal || self.liveness.has_backlog(turn.leader);
+        let is_start_overdue = can_blame_peers && !may_have_started && turn.age >= start_timeout;
         let has_availability =
             |index, expected| self.liveness.get_availability(index) == Some(expected);
         let is_stalled = |index| is_long && has_availability(index, Availability::Stalled);

@@ -24,6 +24,8 @@ pub enum Availability {
 #[derive(Clone, Copy, Default)]
 struct Peer {
     silence: Duration,
+    /// The time since its last status.
+    status_age: Duration,
     /// `None` for a producer of release 0.4.0, which reports none and sends only heartbeats.
     availability: Option<Availability>,
 }
@@ -42,6 +44,7 @@ impl Liveness {
 
     pub(super) fn advance_tick(&mut self) {
         for peer in &mut self.peers {
+            peer.status_age += STATUS_INTERVAL;
             peer.silence = peer.silence.saturating_add(STATUS_INTERVAL);
         }
     }
@@ -54,12 +57,13 @@ impl Liveness {
     pub fn record_closed_connection(&mut self, index: usize) {
         self.peers[index] = Peer {
             silence: Duration::MAX,
-            availability: None,
+            ..Peer::default()
         };
     }
 
     pub fn record_availability(&mut self, index: usize, availability: Availability) {
-        self.peers[index].availability = Some(availability);
+        let peer = &mut self.peers[index];
+        (peer.availability, peer.status_age) = (Some(availability), Duration::ZERO);
     }
 
     pub(super) fn is_silent(&self, index: usize) -> bool {
@@ -69,6 +73,14 @@ impl Liveness {
             None => SILENCE_TIMEOUT - STATUS_INTERVAL + Duration::from_millis(HEARTBEAT_MS),
         };
         index != self.own_index && peer.silence >= timeout
+    }
+
+    /// Returns whether bytes of `index` arrive while its statuses, and so its other messages, wait behind them.
+    pub(super) fn has_backlog(&self, index: usize) -> bool {
+        let peer = &self.peers[index];
+        index != self.own_index
+            && peer.availability.is_some()
+            && peer.status_age.saturating_sub(peer.silence) > STATUS_INTERVAL
     }
 
     pub(super) fn get_availability(&self, index: usize) -> Option<Availability> {

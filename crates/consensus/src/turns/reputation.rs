@@ -121,14 +121,17 @@ impl Reputation {
         self.usual_duration
     }
 
-    fn is_late_voter(&self, index: usize) -> bool {
+    fn count_late_votes(&self, index: usize) -> usize {
         let votes = self.records[index].missing_votes.iter();
-        votes.filter(|(_, vote)| *vote == MissingVote::Late).count() > self.fault_bound
+        votes.filter(|(_, vote)| *vote == MissingVote::Late).count()
+    }
+
+    fn is_late_voter(&self, index: usize) -> bool {
+        self.count_late_votes(index) > self.fault_bound
     }
 
     pub fn is_prompt(&self, index: usize) -> bool {
-        let record = &self.records[index];
-        record.missing_votes.is_empty() && record.failure_count == 0
+        self.count_late_votes(index) == 0 && self.records[index].failure_count == 0
     }
 
     pub fn create_report(
@@ -163,7 +166,7 @@ impl Reputation {
             (
                 self.is_late_voter(index),
                 record.failure_count,
-                record.missing_votes.len(),
+                self.count_late_votes(index),
                 index,
             )
         };

@@ -18,6 +18,8 @@ struct Fixture {
     view: u64,
     /// The producers that send no bytes.
     silent_indexes: Vec<usize>,
+    /// Whether the bytes of the others complete no status.
+    has_backlog: bool,
 }
 
 fn create_zeroed<T: borsh::BorshDeserialize>() -> T {
@@ -45,6 +47,7 @@ impl Fixture {
             now: SystemTime::UNIX_EPOCH,
             view: 0,
             silent_indexes: Vec::new(),
+            has_backlog: false,
         };
         fixture.set_availability(0..OWN_INDEX, Availability::Ready);
         fixture.monitor.enter_view(0, fixture.now);
@@ -65,7 +68,14 @@ impl Fixture {
             self.now += STATUS_INTERVAL;
             self.monitor.advance_tick();
             for index in (0..PRODUCER_COUNT).filter(|index| !self.silent_indexes.contains(index)) {
-                self.monitor.liveness.record_bytes(index);
+                let liveness = &mut self.monitor.liveness;
+                liveness.record_bytes(index);
+                if let Some(availability) = liveness
+                    .get_availability(index)
+                    .filter(|_| !self.has_backlog)
+                {
+                    liveness.record_availability(index, availability);
+                }
             }
         }
     }
@@ -243,6 +253,17 @@ fn leader_is_skipped_for_a_late_start_only_before_it_has_announced_its_block() {
         fixture.monitor.enter_view(fixture.view + 1, fixture.now);
         assert_eq!(fixture.wait_for_expiry(), expected);
     }
+}
+
+#[test]
+fn announcement_may_wait_behind_the_leaders_earlier_bytes() {
+    let mut fixture = Fixture::new();
+    fixture.monitor.enter_view(fixture.view + 1, fixture.now);
+    fixture.has_backlog = true;
+    fixture.advance_ticks(20);
+    assert_eq!(fixture.monitor.find_expiry(), None);
+    fixture.has_backlog = false;
+    assert_eq!(fixture.wait_for_expiry(), (100, SkipReason::Silent));
 }
 
 #[test]
