@@ -91,6 +91,7 @@ by hundreds of milliseconds with the position of the first degraded turn. The gu
 | Let a skipped leader draft | Unbiased, but it cancelled draws for nothing. The engine also asks for a proposal before it reports the view, so the first check missed |
 | Decline only by a vote | Three slow leaders in a row took two rounds of votes each, and left 908 ms between blocks. They now decline in advance |
 | Time the announcement whatever the link holds | It waited behind the previous block, which the leader was relaying, and four drafted draws were cancelled, though for no outcome |
+| Use no relay whose last turn was late | Each large call made its leader late, so few relays were left for the next one, which cost a slot at 20 Mbit/s |
 | Give a leader of 0.4.0 the same timeout | It cannot report a hung disk, and a tester measured 20.8 s. Its view now ends after 1 s, and the gap was 1.7 s |
 | Expect a partition to abandon the block in flight | Nobody gives a view up without a quorum, so the tests of fork switches now let the leader reconnect last |
 

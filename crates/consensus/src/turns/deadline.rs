@@ -352,7 +352,12 @@ impl TurnMonitor {
             false => duration,
         };
         if delay > COSTLY_VIEW_DURATION || record.is_block_small {
-            (self.reputation).record_failure(turn.leader, turn.view, delay);
+            (self.reputation).record_failure(
+                turn.leader,
+                turn.view,
+                delay,
+                is_notarized && !record.is_block_small,
+            );
         } else if is_notarized {
             self.reputation.record_success(turn.leader);
         }

@@ -57,6 +57,8 @@ struct Record {
     /// How long its last turn lasted, until it ended or this producer gave it up.
     duration: Duration,
     failure_count: u32,
+    /// Whether its last failed turn made a whole block. Any leader of a large one is late.
+    was_only_late: bool,
     /// Its turns before this view are skipped.
     retry_view: u64,
 }
@@ -100,10 +102,17 @@ impl Reputation {
 
     /// Records that the turn of `leader` in `view` failed, and cost `delay`. The backoff grows with each
     /// slot of that, so that `f` leaders that prolong their views take only a small part of the time.
-    pub fn record_failure(&mut self, leader: usize, view: u64, delay: Duration) {
+    pub fn record_failure(
+        &mut self,
+        leader: usize,
+        view: u64,
+        delay: Duration,
+        was_only_late: bool,
+    ) {
         let rotation_length = self.get_rotation_length();
         let record = &mut self.records[leader];
         record.failure_count += 1;
+        record.was_only_late = was_only_late;
         let backoff = (2_u64.saturating_pow(record.failure_count)).min(MAX_BACKOFF_ROTATIONS);
         let slot_count = delay.div_duration_f64(SLOT) as u64;
         record.retry_view = view + backoff * slot_count.max(1) * rotation_length;
@@ -131,7 +140,8 @@ impl Reputation {
     }
 
     pub fn is_prompt(&self, index: usize) -> bool {
-        self.count_late_votes(index) == 0 && self.records[index].failure_count == 0
+        let record = &self.records[index];
+        self.count_late_votes(index) == 0 && (record.failure_count == 0 || record.was_only_late)
     }
 
     pub fn create_report(
