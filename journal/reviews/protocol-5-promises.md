@@ -22,7 +22,7 @@ real nodes failed, and checked the record. It found two wrong answers, both now 
 ## Method
 
 Each run had 4 producers, 2 archive writers and a follower, with 4 worker threads each. Up to three runs shared four
-cores, so no timing here is a measurement. The binary was a development build of 0865b44b, except that the second run below
+cores, so no timing here is a measurement. The binary was a development build of c56d99ae with the change of 0865b44b, except that the second run below
 used 8b37d37f. The client was written from `protocol.md` and `api.md`, and shares no code with the node or the audit.
 
 It sent about 40 calls a second, each as 2 to 4 copies with other limits, sponsors or keys, to random nodes and with lifetimes of 2 to
