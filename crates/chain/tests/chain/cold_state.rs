@@ -99,3 +99,30 @@ fn start_compiles_at_most_1_024_contracts_and_any_other_still_replays_a_draw() {
     assert_eq!(block.entries[0].receipt.error_code, None);
     chain.apply_block(&block).unwrap();
 }
+
+/// The default draw limit fits in half a second only if a key takes one read.
+#[test]
+#[should_panic(expected = "known issue: a deep key takes several reads")]
+fn known_issue_draw_reads_one_page_for_each_key() {
+    const KEY_COUNT: u8 = 40;
+    let create_rows = |key| crate::support::create_deep_rows(key, 250);
+    let mut chain = TestChain::with_genesis(|genesis| {
+        genesis.contracts[1].rows = (0..KEY_COUNT).flat_map(create_rows).collect();
+    });
+    let reads = (0..KEY_COUNT).map(Step::GetRow);
+    let script = Vec::from_iter(
+        [Step::Reserve(1_000_000), Step::Draw(1)]
+            .into_iter()
+            .chain(reads),
+    );
+    let block = crate::support::build_script_block(&chain, &script, 200_000);
+    assert_eq!(block.entries[0].receipt.error_code, None);
+    let disk = ColdDisk::default();
+    chain.head.state = disk.store_state(&chain.head.state);
+    chain.apply_block(&block).unwrap();
+    let read_count = disk.get_read_count();
+    assert!(
+        read_count <= 2 * usize::from(KEY_COUNT),
+        "known issue: a deep key takes several reads: {read_count} for {KEY_COUNT} keys"
+    );
+}
