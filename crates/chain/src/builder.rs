@@ -55,6 +55,7 @@ struct RecordedBatch {
     config: RecorderConfig,
     trial: TrialLimit,
     slow_contracts: Arc<BTreeSet<Name>>,
+    are_limited_contracts_slow: bool,
     is_view_nullified: ViewCheck,
     heavy_actions: HeavyActions,
     native_code_transaction_ids: Arc<BTreeSet<TransactionId>>,
@@ -126,6 +127,7 @@ impl Batch for RecordedBatch {
         }
         let mut watchdog = Watchdog::new(is_cancelled);
         watchdog.set_kind(self.kind, &*self.is_view_nullified);
+        watchdog.set_limited_contracts_slow(self.are_limited_contracts_slow);
         let has_other_producers = environment.epoch.producers.len() > 1;
         if has_other_producers && !self.native_code_transaction_ids.contains(&transaction.id()) {
             watchdog.require_shared_code();
@@ -215,6 +217,7 @@ pub struct BlockBuilder {
     seed_proof: SeedProof,
     recorder_config: RecorderConfig,
     slow_contracts: Arc<BTreeSet<Name>>,
+    are_limited_contracts_slow: bool,
     is_view_nullified: ViewCheck,
     heavy_actions: HeavyActions,
     /// The transactions that may use unshared native code; see [`crate::stopped_runs`].
@@ -263,6 +266,7 @@ impl BlockBuilder {
             heavy_actions: HeavyActions::default(),
             entries: Vec::with_capacity(parent.history.latest_id_count),
             slow_contracts: Arc::default(),
+            are_limited_contracts_slow: false,
             is_view_nullified: Arc::new(|| false),
             is_full: false,
         })
@@ -274,8 +278,10 @@ impl BlockBuilder {
         self.is_view_nullified = is_view_nullified;
     }
 
-    /// Sets [`TrialLimit::assumes_slowest_code`] for the following calls of `contracts`.
-    pub fn set_slow_contracts(&mut self, contracts: BTreeSet<Name>) {
+    /// Sets [`TrialLimit::assumes_slowest_code`] for the following calls of `contracts`, and with
+    /// `includes_limited` for those that have [`RunCost::has_default_draw_limit`].
+    pub fn set_slow_contracts(&mut self, contracts: BTreeSet<Name>, includes_limited: bool) {
+        self.are_limited_contracts_slow = includes_limited;
         self.slow_contracts = Arc::new(contracts);
     }
 
@@ -354,6 +360,7 @@ impl BlockBuilder {
             config: self.recorder_config.clone(),
             trial,
             slow_contracts: Arc::clone(&self.slow_contracts),
+            are_limited_contracts_slow: self.are_limited_contracts_slow,
             is_view_nullified: Arc::clone(&self.is_view_nullified),
             heavy_actions: self.heavy_actions.clone(),
             native_code_transaction_ids: Arc::clone(&self.native_code_transaction_ids),

@@ -108,6 +108,9 @@ pub trait InputSource {
     /// Learns that loading code can take up to `estimated_ns` between two later checkpoints.
     fn expect_load(&mut self, _estimated_ns: u64) {}
 
+    /// Learns, before the first draw, that the contract's draw limit is at most the default.
+    fn record_default_draw_limit(&mut self) {}
+
     /// Returns whether the run must interpret native code that other producers may not have.
     fn requires_shared_code(&self) -> bool {
         false

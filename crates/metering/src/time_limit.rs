@@ -92,6 +92,11 @@ impl TimeLimit {
         }
     }
 
+    /// Sets [`TrialLimit::assumes_slowest_code`].
+    pub fn assume_slowest_code(&mut self) {
+        self.trial.assumes_slowest_code = true;
+    }
+
     /// Counts the time between two checks.
     pub fn record_interval(&mut self, interval_ns: u64, has_drawn: bool) {
         if has_drawn && !self.is_stoppable {

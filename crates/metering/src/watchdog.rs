@@ -43,6 +43,8 @@ pub struct RunCost {
     pub started_read_count: u64,
     /// Whether the run has drawn. A dry run's draws do not count.
     pub has_drawn: bool,
+    /// Whether the run was about to draw in a contract whose draw limit is at most the default.
+    pub has_default_draw_limit: bool,
     /// The rest of the reservation at the first draw.
     pub draw_fuel: u64,
     /// The part of `elapsed_ns` from that draw on, without the calls that a producer can end. It omits
@@ -85,6 +87,7 @@ pub struct Watchdog<'a> {
     limit: Option<TimeLimit>,
     cost: RunCost,
     requires_shared_code: bool,
+    are_limited_contracts_slow: bool,
 }
 
 impl<'a> Watchdog<'a> {
@@ -98,6 +101,7 @@ impl<'a> Watchdog<'a> {
             limit: None,
             cost: RunCost::default(),
             requires_shared_code: false,
+            are_limited_contracts_slow: false,
         }
     }
 
@@ -130,6 +134,11 @@ impl<'a> Watchdog<'a> {
     /// Makes the run interpret native code that other producers may not have, as they would.
     pub fn require_shared_code(&mut self) {
         self.requires_shared_code = true;
+    }
+
+    /// Sets [`TrialLimit::assumes_slowest_code`] once the run has [`RunCost::has_default_draw_limit`].
+    pub fn set_limited_contracts_slow(&mut self, are_slow: bool) {
+        self.are_limited_contracts_slow = are_slow;
     }
 
     /// Returns `source` under this watchdog's supervision.
@@ -306,6 +315,15 @@ impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
     fn expect_load(&mut self, estimated_ns: u64) {
         if let Some(limit) = &mut self.watchdog.limit {
             limit.expected_load_ns = limit.expected_load_ns.saturating_add(estimated_ns);
+        }
+    }
+
+    fn record_default_draw_limit(&mut self) {
+        self.watchdog.cost.has_default_draw_limit = true;
+        if self.watchdog.are_limited_contracts_slow
+            && let Some(limit) = &mut self.watchdog.limit
+        {
+            limit.assume_slowest_code();
         }
     }
 

@@ -262,7 +262,12 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
     }
 
     fn read_draw_limit(&mut self) -> Result<Option<u64>, Halt> {
-        Ok(records::read_draw_limit(self.state, &self.contract)?)
+        let max_fuel = records::read_draw_limit(self.state, &self.contract)?;
+        let limits = self.environment.rules.engine.draw_limits;
+        if (max_fuel.zip(limits)).is_some_and(|(fuel, limits)| fuel <= limits.default_fuel) {
+            self.meter.source.record_default_draw_limit();
+        }
+        Ok(max_fuel)
     }
 
     fn extend_reservation(&mut self, fuel: u64) {

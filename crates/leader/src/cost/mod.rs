@@ -25,6 +25,7 @@ pub use self::lane::Lane;
 pub(crate) use self::lane::{
     FUEL_PER_NS, MAX_LIGHT_COST_NS, compute_byte_cost_ns, compute_cost_ns,
 };
+pub(crate) use self::stall_debts::Group;
 use self::stall_debts::StallDebts;
 use self::throttle::Throttle;
 use crate::fair_queue::Estimate;

@@ -52,6 +52,16 @@ impl<K: Eq + Hash, const DIVISOR: u64, const FREE_SLOTS: u64> Debts<K, DIVISOR, 
     }
 }
 
+/// Contracts that have a common debt.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Group {
+    /// Its debt holds back only the contracts that are not `Unlimited`, so that no ordinary deployer
+    /// can stop the long draws that the operator has permitted.
+    All,
+    /// Those whose draw limit is absent or above the default. Its debt holds back every contract.
+    Unlimited,
+}
+
 /// Each entry took over 32 ms of real time, which bounds their number.
 #[derive(Default)]
 pub(crate) struct StallDebts {
@@ -60,9 +70,9 @@ pub(crate) struct StallDebts {
     contracts: Debts<Name, 400, 0>,
     /// The part that applies at the start of a slot too, for stalls above [`MAX_TIMELY_NS`].
     late_contracts: Debts<Name, 400, 0>,
-    chain: Debts<(), 25, 2>,
+    groups: Debts<Group, 25, 2>,
     /// The same debt, from the higher level at which it applies to proven actions too.
-    proven_chain: Debts<(), 25, 8>,
+    proven_groups: Debts<Group, 25, 8>,
     /// These two postpone calls, which bounds the stalls on slower hardware.
     actions: Debts<ActionKey, 2, 4>,
     senders: Debts<(Name, ActionKey), 16, 1>,
@@ -87,8 +97,11 @@ impl StallDebts {
             return false;
         }
         self.contracts.add_delay(transaction.contract, delay_ns);
-        self.chain.add_delay((), delay_ns);
-        self.proven_chain.add_delay((), delay_ns);
+        let unlimited = (!cost.has_default_draw_limit).then_some(Group::Unlimited);
+        for group in unlimited.into_iter().chain([Group::All]) {
+            self.groups.add_delay(group, delay_ns);
+            self.proven_groups.add_delay(group, delay_ns);
+        }
         let key = get_action_key(transaction);
         self.actions.add_delay(key, cost.draw_ns);
         (self.senders).add_delay((transaction.sender, key), cost.draw_ns);
@@ -112,12 +125,12 @@ impl StallDebts {
             .collect()
     }
 
-    /// Returns whether that applies to all contracts. The light runs of proven actions are most of the
+    /// Returns whether the debt of `group` is in effect. The light runs of proven actions are most of the
     /// traffic, so they are exempt for a while, but cheap calls can prove any action.
-    pub fn is_chain_slow(&self, is_proven: bool) -> bool {
+    pub fn is_group_slow(&self, group: Group, is_proven: bool) -> bool {
         match is_proven {
-            true => self.proven_chain.is_exceeded(&()),
-            false => self.chain.is_exceeded(&()),
+            true => self.proven_groups.is_exceeded(&group),
+            false => self.groups.is_exceeded(&group),
         }
     }
 
@@ -131,8 +144,8 @@ impl StallDebts {
     pub fn apply_block(&mut self) {
         self.contracts.apply_block();
         self.late_contracts.apply_block();
-        self.chain.apply_block();
-        self.proven_chain.apply_block();
+        self.groups.apply_block();
+        self.proven_groups.apply_block();
         self.actions.apply_block();
         self.senders.apply_block();
     }

@@ -37,6 +37,8 @@ pub struct Batch {
     /// See [`TrialLimit::assumes_slowest_code`]. It is set for `slow_contracts` in any case.
     pub(super) assumes_slowest_code: bool,
     pub(super) slow_contracts: BTreeSet<Name>,
+    /// Whether it is also set for every contract whose draw limit is at most the default.
+    pub(super) are_limited_contracts_slow: bool,
     /// The batch ends once it has started this many disk reads.
     pub(super) max_read_count: u64,
     pub(super) start_share: f64,
@@ -73,6 +75,7 @@ impl Batch {
             reputation: Reputation::default(),
             assumes_slowest_code: false,
             slow_contracts: BTreeSet::new(),
+            are_limited_contracts_slow: false,
             max_read_count,
             start_share: room.used_share,
             items,
@@ -105,7 +108,10 @@ impl Batch {
                 assumes_slowest_code: self.assumes_slowest_code,
                 ..limit
             };
-            builder.set_slow_contracts(std::mem::take(&mut self.slow_contracts));
+            builder.set_slow_contracts(
+                std::mem::take(&mut self.slow_contracts),
+                self.are_limited_contracts_slow,
+            );
             let (transactions, mut read_count) = (self.order_transactions(builder), 0);
             let report = builder.execute_until(&transactions, limit, |usage, cost| {
                 read_count += cost.started_read_count;

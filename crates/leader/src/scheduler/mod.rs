@@ -21,7 +21,7 @@ use self::limits::{
 };
 use self::parking::{DiskWaitQueue, MAX_PARK_COUNT};
 use crate::cost::{
-    ActionKey, Charge, CostClass, CostLedger, Costs, Forecast, Lane, MAX_LIGHT_COST_NS,
+    ActionKey, Charge, CostClass, CostLedger, Costs, Forecast, Group, Lane, MAX_LIGHT_COST_NS,
     MIN_RECORDED_NS, compute_byte_cost_ns, get_action_key,
 };
 use crate::fair_queue::FairQueue;
@@ -268,7 +268,9 @@ impl Scheduler {
         let is_slot_start =
             batch.queue == Queue::Heavy && room.time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL;
         batch.slow_contracts = debts.list_slow_contracts(is_slot_start);
-        batch.assumes_slowest_code = debts.is_chain_slow(batch.queue == Queue::Proven);
+        let is_proven = batch.queue == Queue::Proven;
+        batch.assumes_slowest_code = debts.is_group_slow(Group::Unlimited, is_proven);
+        batch.are_limited_contracts_slow = debts.is_group_slow(Group::All, is_proven);
         Some(batch)
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meterchain_mempool::{Cursor, MempoolConfig};
-use meterchain_types::{ErrorCode, Rules};
+use meterchain_types::{ErrorCode, Rules, SystemAction};
 
 use crate::fixture::*;
 use crate::scheduling::{create_slow_node, sign_rotating};
@@ -144,4 +144,43 @@ fn only_a_permitted_deployment_passes_the_limit_of_the_links() {
         node.produce_block();
         assert_eq!(node.submit_batch(&calls), [expected, "pending"]);
     }
+}
+
+/// Every ten seconds, cheap calls prove the action of another contract, and one call of it stalls.
+#[test]
+fn stalls_of_limited_contracts_are_rationed_and_hold_back_no_unlimited_contract() {
+    let mut node = create_slow_node(Rules::LATEST, 0);
+    for index in 0..24 {
+        let (contract, fuel) = (get_player_name(index), 16_000_000);
+        let action = SystemAction::SetDrawLimit { contract, fuel };
+        node.execute_system_action("operator".parse().unwrap(), action);
+    }
+    let _guard = use_slowest_code(&mut node);
+    node.arrival_ms = 1;
+    let (mut long_draw_count, mut stall_count) = (0, 0);
+    for index in 0..24 {
+        let sign_call = |sender, args| {
+            node.sign_modified(sender, |body| {
+                (body.contract, body.args) = (get_player_name(index), args);
+                (body.action, body.max_cpu_us) = ("optional_draw".parse().unwrap(), 10_000);
+                body.expiry_slot = node.final_state.header.slot + 2;
+            })
+        };
+        let cheap_calls = Vec::from_iter((50..99).map(|sender| sign_call(sender, Vec::new())));
+        let slow_call = sign_call(index, vec![0]);
+        submit_pending(&node, &cheap_calls);
+        let mut blocks = vec![node.produce_block_with(&[slow_call]).0];
+        // The first precedes the common debt.
+        if index == 0 || index == 2 {
+            submit_pending(&node, &node.sign_unlimited([40], "cheap_huge_draw"));
+        }
+        blocks.extend((0..19).map(|_| node.produce_block()));
+        for entry in blocks.iter().flat_map(|block| block.entries.iter()) {
+            long_draw_count += u32::from(entry.transaction.action.as_str() == "cheap_huge_draw");
+            stall_count += u32::from(!entry.transaction.args.is_empty());
+        }
+    }
+    assert_eq!(long_draw_count, 2);
+    // Each takes a second, and four minutes permit 4 s and 4%.
+    assert!((12..=15).contains(&stall_count), "{stall_count}");
 }
