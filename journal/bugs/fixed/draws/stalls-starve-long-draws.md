@@ -13,6 +13,8 @@ Proven actions are exempt up to 4 s. One stall of theirs every 12.5 s therefore 
 holds back the others. Exempting them altogether would have removed the bound on finality from every contract of an earlier version. One level for all
 actions would only have let a long draw race the next stall.
 
+With the fix and 12 contracts, all 6 long battles ran, within 0.5 to 1.7 s.
+
 **What remains.** Such a group can still hold back reservations of 8 to 16 million fuel in other contracts with the default limit. Before version 5
 no contract has a limit, so it can hold back any.
 
