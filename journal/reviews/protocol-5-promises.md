@@ -57,6 +57,8 @@ only while all nodes were down. Seven violations that were planted in a record w
 The same follower still answered 26 lookups by id with `expired`. An id names no incarnation, so the node cannot know better. Those
 answers were marked stale and named the old incarnation, which tells a client to discard them. `guarantees.md` now states this limit.
 
+The first run and the upgrade were repeated on 19b5f0b7, with 7,924 and 8,945 receipts. They showed only that limit, in 25 lookups.
+
 ## Observations that break no promise
 
 - With `--last-slot 0` on version 4, 481 lost transactions ran again, as the manual warns. With the wait, none did.
