@@ -39,6 +39,20 @@ The cut-off region's generator had no other follower, so its transactions expire
 The two columns are not a fair comparison. In the first 4,000 run, the host took 26 to 54% of the time of two producers and two followers, against
 at most 15% in the second. The first 40,000 run began 15 s after the run with the lost region had ended, and the second 40 s after.
 
+### Three alternating runs at 40,000 a second
+
+The first runs suggested a regression, so 0.4.0 and bf394b50 then ran alternately on a second set of such machines. Each run had a new chain, 5 s at
+4,000 a second and then 45 s of load, which is too short for the target.
+
+| Run | 0.4.0: p50; p99, ms | Missed slots | bf394b50: p50; p99, ms | Missed slots |
+|---|---|---|---|---|
+| 1 | 649–801; 3,580–6,719 | 1 | 586–621; 919–1,035 | 0 |
+| 2 | 783–1,324; 5,242–28,326, and 779 not seen final | 3 | 566–628; 876–949 | 0 |
+| 3 | 650–725; 3,775–7,361 | 1 | 756–890; 4,263–13,886 | 3 |
+
+They show no regression, and three runs do not show a gain. **Both runs without a missed slot had a p99 of about 1 s, and all four with one had 3.6 s or more.**
+So the chain carries this rate, but has no capacity left to drain a backlog.
+
 ## One block at 40,000 a second
 
 Each cell is ms after the block time, in the median block and in the slowest 1% of about 290. The median block has 19,000 to 20,000 entries.

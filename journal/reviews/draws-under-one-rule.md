@@ -1,6 +1,6 @@
 # Review of draws, stalls and failover under one rule
 
-A reviewer who wrote none of the rule read [the view's deadline](../decisions/consensus/view-deadline.md) and
+A model that wrote none of the rule read [the view's deadline](../decisions/consensus/view-deadline.md) and
 [the limits of a draw](../decisions/scheduling/no-time-stop-after-a-draw.md), and then played and deployed on devnets of four producers with release builds.
 Up to four devnets shared four cores, and the machine's load average was 16 to 44 on 32 cores. Times are therefore high, and each row is one run.
 
@@ -34,7 +34,7 @@ From the code alone: the draft, its publication and the seal each start a step, 
 | One producer dead, and another restarted, six times | A block 1.6 to 4.8 s after its start. No view reached the timeout |
 | Two producers of each release under bursts, each frozen in its turn | 0.54 s without a fault; 0.5 s for a frozen leader of 0.5.0, and 1.0 s for one of 0.4.0. No lost transaction, and equal roots |
 
-The reviewer found no dependence on the outcome in the code for nested calls, calls after a draw, memory growth, a block's remaining budget, sponsors'
+That model found no dependence on the outcome in the code for nested calls, calls after a draw, memory growth, a block's remaining budget, sponsors'
 overdrafts, repeated and speculative runs, debts, expiry and drafts. Those were read, and not run.
 
 ## Not covered

@@ -1,6 +1,6 @@
 # Review of rows, indexes, the browser's store and public keys
 
-A reviewer who wrote none of this code read it, and then followed the guides and the upgrade steps of 0.5.0 on loopback devnets. The
+A model that wrote none of this code read it, and then followed the guides and the upgrade steps of 0.5.0 on loopback devnets. The
 review looked only for lost data and wrong answers. It used the release binary and pages of 0.4.0, a debug build of 0.5.0, and
 Chromium with a persistent profile behind a proxy that dropped, repeated and falsely refused submissions.
 

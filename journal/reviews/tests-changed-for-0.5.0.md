@@ -1,6 +1,6 @@
 # Review of the tests and promises that changed after 0.4.0
 
-A reviewer who wrote none of the changes compared `4ac163fe` with `8ae8ddd7`. A script matched the tests by name: 1,828 before and 1,883 after, of which
+A model that wrote none of the changes compared `4ac163fe` with `8ae8ddd7`. A script matched the tests by name: 1,828 before and 1,883 after, of which
 181 names are gone and 236 are new. Sixteen of those 181 only moved into a macro that runs them under two protocol versions. No test was ignored or given
 a retry. Tests that are not listed only moved, followed a changed signature or gained assertions.
 
@@ -50,4 +50,4 @@ Every test that `guarantees.md` names exists.
 
 The rewritten `turns/tests.rs`, `history/branches.rs`, `outages.test.ts`, `guest.test.ts` and `tabs.test.ts` were compared by their tests' names, and the last
 three also by the assertions of the tests that kept theirs. The audit's recorder and its recovery scenario, the simulation's own checker and link model,
-and changes after `8ae8ddd7` other than the two above were not read. The reviewer ran only the restored test.
+and changes after `8ae8ddd7` other than the two above were not read. That model ran only the restored test.
