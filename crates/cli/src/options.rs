@@ -122,17 +122,12 @@ impl Network {
             let devnet = self.devnet.as_ref().with_context(|| {
                 format!("node {target:?} is not a URL, and node names need --devnet")
             })?;
-            let group: Vec<_> = devnet
-                .nodes()
-                .iter()
-                .filter(|node| *target == format!("{}s", node.role))
-                .map(|node| &node.api_url)
-                .collect();
-            urls.extend(if group.is_empty() {
-                vec![&devnet.get_node(target)?.api_url]
-            } else {
-                group
-            });
+            urls.extend(
+                devnet
+                    .select_nodes(target)?
+                    .iter()
+                    .map(|node| &node.api_url),
+            );
         }
         let client = match self.client.get_chain_id() {
             Some(chain_id) => Client::for_chain(chain_id, urls)?,

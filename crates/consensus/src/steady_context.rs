@@ -145,7 +145,7 @@ impl<E: Clock> Network for SteadyContext<E> {
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
         tokio::select! {
             biased;
-            result = dial_socket(socket) => result.map(limit_connection).map_err(|_| Error::ConnectionFailed),
+            result = dial_socket(socket) => result.map(|halves| limit_connection(socket, halves)).map_err(|_| Error::ConnectionFailed),
             () = self.sleep(CONNECT_TIMEOUT), if self.layer.is_mesh_dialer => Err(Error::Timeout),
         }
     }

@@ -9,9 +9,11 @@ use meterchain_types::Hash;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::control::ControlState;
 use crate::genesis::{GenesisSettings, create_genesis};
 use crate::manifest::{Manifest, NodeEntry, PORTS_PER_NODE, Role};
 use crate::ports::get_preferred_port;
+use crate::regions::RegionLayout;
 
 const MANIFEST_FILE: &str = "devnet.json";
 const LOCK_FILE: &str = "devnet.lock";
@@ -30,6 +32,8 @@ pub struct Topology {
     pub worker_threads: Option<usize>,
     /// `None` runs every node on this machine's loopback interface.
     pub placement: Option<Placement>,
+    /// The regions of a devnet without a placement.
+    pub regions: Option<RegionLayout>,
 }
 
 /// The machines of a distributed devnet.
@@ -98,13 +102,21 @@ impl Devnet {
                 directory.display()
             );
         }
-        let nodes = assign_addresses(&directory, roles, topology.placement.as_ref())?;
+        let mut nodes = assign_addresses(&directory, roles, topology.placement.as_ref())?;
+        if let Some(regions) = &topology.regions {
+            ensure!(
+                topology.placement.is_none(),
+                "--regions emulates links on one machine, and cannot be combined with --hosts"
+            );
+            regions.assign_regions(&mut nodes)?;
+        }
         let devnet = Self {
             directory,
             manifest: Manifest {
                 chain_id: genesis.compute_chain_id(),
                 is_distributed: topology.placement.is_some(),
                 nodes,
+                regions: topology.regions.clone(),
             },
         };
         let _lock = devnet.lock_directory()?;
@@ -120,6 +132,9 @@ impl Devnet {
                 .nodes()
                 .iter()
                 .try_for_each(|node| devnet.create_chain(node))?;
+        }
+        if topology.regions.is_some() {
+            devnet.publish_faults(&mut ControlState::default())?;
         }
         devnet.save_manifest()?;
         Ok(devnet)
@@ -158,6 +173,16 @@ impl Devnet {
                     ranges.collect::<Vec<_>>().join(" and ")
                 )
             })
+    }
+
+    /// Returns the nodes that `selector` names: a node, a region, a role such as `followers`, or a region's
+    /// nodes of one role, such as `east.followers`.
+    pub fn select_nodes(&self, selector: &str) -> anyhow::Result<Vec<&NodeEntry>> {
+        let nodes = Vec::from_iter(self.nodes().iter().filter(|node| node.matches(selector)));
+        match nodes.is_empty() {
+            true => Ok(vec![self.get_node(selector)?]),
+            false => Ok(nodes),
+        }
     }
 
     /// Returns the path of the genesis file.
@@ -237,6 +262,7 @@ fn assign_addresses(
         let mut node = NodeEntry {
             name,
             role,
+            region: None,
             api_url: String::new(),
             data_directory,
             host: host.to_owned(),

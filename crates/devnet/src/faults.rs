@@ -112,7 +112,7 @@ impl Devnet {
     }
 
     /// Saves `state`, updates the nodes' fault controls and waits until running nodes have read them.
-    fn publish_faults(&self, state: &mut ControlState) -> anyhow::Result<()> {
+    pub(crate) fn publish_faults(&self, state: &mut ControlState) -> anyhow::Result<()> {
         for node in self.nodes() {
             state.get_node_mut(&node.name);
         }
@@ -125,6 +125,9 @@ impl Devnet {
             let controls = FaultControls {
                 clock_offset_ms: node.clock_offset_ms,
                 limits: node.limits,
+                region: (self.manifest.regions.as_ref())
+                    .zip(self.get_node(name)?.region.as_ref())
+                    .and_then(|(layout, region)| layout.create_links(region)),
                 unreachable_nodes: unreachable.map(|(name, _)| name.clone()).collect(),
             };
             let path = get_node_directory(&self.directory, name).join(FAULT_CONTROLS_FILE);

@@ -15,6 +15,7 @@ mod manifest;
 mod node_files;
 mod ports;
 mod process;
+mod regions;
 mod status;
 mod supervisor;
 
@@ -27,5 +28,6 @@ pub use genesis::{
 pub use lifecycle::StartedNodes;
 pub use manifest::{NodeEntry, Role};
 pub use ports::{Reservation, reserve_ports};
+pub use regions::RegionLayout;
 pub use status::{NodeReport, ProcessState};
 pub use supervisor::run_supervisor;

@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use meterchain_types::Hash;
 use serde::{Deserialize, Serialize};
 
+use crate::RegionLayout;
+
 /// A node listens on consecutive ports: API, relay and consensus.
 pub(crate) const PORTS_PER_NODE: u16 = 3;
 
@@ -14,6 +16,8 @@ pub(crate) struct Manifest {
     /// Whether the nodes have fixed ports on separate hosts, each with its own copy of the directory.
     pub is_distributed: bool,
     pub nodes: Vec<NodeEntry>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub regions: Option<RegionLayout>,
 }
 
 /// Whether a node has producer keys.
@@ -36,6 +40,9 @@ pub struct NodeEntry {
     pub name: String,
     /// The role.
     pub role: Role,
+    /// The region, if the devnet has regions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub region: Option<String>,
     /// The URL of the HTTP API.
     pub api_url: String,
     /// The absolute path of the chain data and journals.
@@ -47,6 +54,16 @@ pub struct NodeEntry {
 }
 
 impl NodeEntry {
+    /// Returns whether each part of `selector`, such as `east.followers`, is this node's name, its region or
+    /// the plural of its role.
+    pub(crate) fn matches(&self, selector: &str) -> bool {
+        selector.split('.').all(|part| {
+            part == self.name
+                || self.region.as_deref() == Some(part)
+                || part == format!("{}s", self.role)
+        })
+    }
+
     pub(crate) fn set_api_port(&mut self, api_port: u16) {
         self.api_port = api_port;
         self.api_url = format!("http://{}:{api_port}", self.host);

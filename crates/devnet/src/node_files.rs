@@ -76,7 +76,7 @@ impl Devnet {
     fn write_config(&self, index: usize, mut config: NodeConfig) -> anyhow::Result<()> {
         let node = &self.nodes()[index];
         config.data_directory = node.data_directory.clone();
-        config.api_address = self.get_listen_address(node.api_port);
+        config.api_address = self.get_listen_address(node, node.api_port);
         config.relay = self.create_relay_config(index);
         if node.role != Role::Follower {
             let peers = self.list_voters().map(|peer| {
@@ -87,7 +87,7 @@ impl Devnet {
             });
             config.producer = Some(ProducerConfig {
                 key_file: KEY_FILE.into(),
-                listen_address: self.get_listen_address(node.consensus_port()),
+                listen_address: self.get_listen_address(node, node.consensus_port()),
                 peers: peers.collect::<anyhow::Result<_>>()?,
             });
         }
@@ -114,7 +114,7 @@ impl Devnet {
                 .collect();
         }
         RelayConfig {
-            listen_address: self.get_listen_address(node.relay_port()),
+            listen_address: self.get_listen_address(node, node.relay_port()),
             advertised_address: Some(node.get_relay_address()),
             seeds,
             network_key_file: format!("../../{NETWORK_KEY_FILE}").into(),
@@ -127,12 +127,12 @@ impl Devnet {
             .take_while(|node| node.role != Role::Follower)
     }
 
-    fn get_listen_address(&self, port: u16) -> SocketAddr {
+    fn get_listen_address(&self, node: &NodeEntry, port: u16) -> SocketAddr {
         let has_ipv6_host = self.nodes().iter().any(|node| node.host.starts_with('['));
         match (self.manifest.is_distributed, has_ipv6_host) {
             (true, true) => (Ipv6Addr::UNSPECIFIED, port).into(),
             (true, false) => (Ipv4Addr::UNSPECIFIED, port).into(),
-            (false, _) => (Ipv4Addr::LOCALHOST, port).into(),
+            (false, _) => (node.host.parse().unwrap_or(Ipv4Addr::LOCALHOST), port).into(),
         }
     }
 }

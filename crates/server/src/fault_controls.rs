@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 
 use anyhow::Context;
 use meterchain_platform::injected_faults::{
-    DOWNLINK_LIMIT, LOSS_PPM, SEND_DELAY_MS, SYNC_LIMIT, UPLINK_LIMIT,
+    DOWNLINK_LIMIT, LOSS_PPM, REGION_LINKS, RegionLinks, SEND_DELAY_MS, SYNC_LIMIT, UPLINK_LIMIT,
 };
 use meterchain_platform::{PeerFilter, SystemClock, WallClock};
 use parking_lot::RwLock;
@@ -24,6 +24,9 @@ pub struct FaultControls {
     /// Left out while it is the default, so that a node of an earlier release reads the file.
     #[serde(skip_serializing_if = "HardwareLimits::is_unlimited")]
     pub limits: HardwareLimits,
+    /// Read only at the start.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub region: Option<RegionLinks>,
 }
 
 /// The speed of one devnet node's link and disk. Zero means no limit.
@@ -77,8 +80,12 @@ pub(crate) struct FaultInjector {
 
 impl FaultInjector {
     pub fn open(path: PathBuf) -> anyhow::Result<Self> {
+        let controls = FaultControls::load(&path)?;
+        if let Some(region) = &controls.region {
+            REGION_LINKS.get_or_init(|| region.clone());
+        }
         Ok(Self {
-            controls: RwLock::new(FaultControls::load(&path)?),
+            controls: RwLock::new(controls),
             path,
         })
     }

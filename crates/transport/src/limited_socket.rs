@@ -2,12 +2,11 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use commonware_runtime::{Buf, Error, IoBufs, Listener, Sink, Stream};
 use futures::future::{BoxFuture, FutureExt};
-use meterchain_platform::injected_faults::{DOWNLINK_LIMIT, LOSS_PPM, SEND_DELAY_MS, UPLINK_LIMIT};
+use meterchain_platform::injected_faults::{DOWNLINK_LIMIT, RegionLink, UPLINK_LIMIT};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -23,13 +22,9 @@ const SEGMENT_BYTES: usize = 1_448;
 /// The connections of a limited link take turns after this many bytes.
 const BURST_BYTES: usize = 3 * SEGMENT_BYTES;
 
-fn get_send_delay() -> Duration {
-    Duration::from_millis(SEND_DELAY_MS.load(Ordering::Relaxed))
-}
-
 /// Returns whether any of `packet_count` packets is lost.
-fn draw_loss(packet_count: usize) -> bool {
-    let loss_ppm = LOSS_PPM.load(Ordering::Relaxed);
+fn draw_loss(link: RegionLink, packet_count: usize) -> bool {
+    let loss_ppm = link.get_loss_ppm();
     loss_ppm > 0 && (0..packet_count).any(|_| rand::random_range(0..1_000_000) < loss_ppm)
 }
 
@@ -38,14 +33,19 @@ pub struct Limited<T>(pub T);
 
 /// Sends directly until the first limit is set, and from then on through a queue.
 pub struct LimitedSink<S> {
+    link: RegionLink,
     direct: Option<S>,
     queue: Option<mpsc::UnboundedSender<(Instant, IoBufs)>>,
 }
 
-/// Applies the limits to both halves of a connection.
-pub fn limit_connection<S, R>((sink, stream): (S, R)) -> (LimitedSink<S>, Limited<R>) {
+/// Applies the limits to both halves of a connection with `peer`.
+pub fn limit_connection<S, R>(
+    peer: SocketAddr,
+    (sink, stream): (S, R),
+) -> (LimitedSink<S>, Limited<R>) {
     (
         LimitedSink {
+            link: RegionLink::find(peer.ip()),
             direct: Some(sink),
             queue: None,
         },
@@ -70,8 +70,8 @@ impl<S: Sink> LimitedSink<S> {
     async fn send_burst(&mut self, bytes: IoBufs) -> Result<(), Error> {
         let link_time = UPLINK_LIMIT.reserve(bytes.remaining()).unwrap_or_default();
         // A retransmission takes a round trip, and holds up the bytes behind it.
-        let is_lost = draw_loss(bytes.remaining().div_ceil(SEGMENT_BYTES));
-        let delay = link_time + get_send_delay() * if is_lost { 3 } else { 1 };
+        let is_lost = draw_loss(self.link, bytes.remaining().div_ceil(SEGMENT_BYTES));
+        let delay = link_time + self.link.get_delay() * if is_lost { 3 } else { 1 };
         if let Some(sink) = self.direct.as_mut().filter(|_| delay.is_zero()) {
             return sink.send(bytes).await;
         }
@@ -120,7 +120,7 @@ impl<L: Listener> Listener for Limited<L> {
 
     async fn accept(&mut self) -> Result<(SocketAddr, Self::Sink, Self::Stream), Error> {
         let (address, sink, stream) = self.0.accept().await?;
-        let (sink, stream) = limit_connection((sink, stream));
+        let (sink, stream) = limit_connection(address, (sink, stream));
         Ok((address, sink, stream))
     }
 
@@ -137,10 +137,12 @@ impl<S: DatagramSocket> DatagramSocket for Limited<Arc<S>> {
         datagram_bytes: usize,
     ) -> BoxFuture<'_, ()> {
         let link_time = UPLINK_LIMIT.reserve(bytes.len()).unwrap_or_default();
-        if LOSS_PPM.load(Ordering::Relaxed) > 0 {
-            bytes = Vec::from_iter(bytes.chunks(datagram_bytes).filter(|_| !draw_loss(1))).concat();
+        let link = RegionLink::find(destination.ip());
+        if link.get_loss_ppm() > 0 {
+            bytes = Vec::from_iter(bytes.chunks(datagram_bytes).filter(|_| !draw_loss(link, 1)))
+                .concat();
         }
-        let delay = link_time + get_send_delay();
+        let delay = link_time + link.get_delay();
         if delay.is_zero() {
             return self.0.send_datagrams(destination, bytes, datagram_bytes);
         }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use commonware_runtime::{Error, IoBufs, Listener, Sink, Stream};
+use meterchain_platform::injected_faults::REGION_LINKS;
 use meterchain_types::Hash;
 use socket2::SockRef;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -83,7 +84,11 @@ pub fn bind_listener(address: SocketAddr) -> std::io::Result<SocketListener> {
 
 /// Connects to `address`.
 pub async fn dial_socket(address: SocketAddr) -> std::io::Result<(SocketSink, SocketStream)> {
-    let connecting = create_socket(address)?.connect(address);
+    let socket = create_socket(address)?;
+    if let Some(region) = REGION_LINKS.get() {
+        socket.bind((region.source_address, 0).into())?;
+    }
+    let connecting = socket.connect(address);
     Ok(split_stream(timeout(CONNECT_TIMEOUT, connecting).await??))
 }
 

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use clap::value_parser;
 use meterchain_devnet::{
     DEFAULT_ALLOWANCE_US, DEFAULT_BALANCE, DEFAULT_CAPACITY, Devnet, GenesisSettings, Placement,
-    Player, Role, Topology, get_player_name,
+    Player, RegionLayout, Role, Topology, get_player_name,
 };
 use meterchain_platform::{SystemClock, WallClock};
 use meterchain_types::{Name, PROTOCOL_VERSION, get_slot};
@@ -30,6 +30,9 @@ pub struct CreationOptions {
     /// The number of nodes, s0..., that have producer keys but are not yet in the producer set [default: 0]
     #[arg(long, value_name = "N")]
     pub standbys: Option<u16>,
+    /// Divides the nodes among regions with delays and packet loss between them: `four`, or a TOML file
+    #[arg(long, value_name = "LAYOUT")]
+    pub regions: Option<String>,
     /// The number of accounts, player0... [default: 60000]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(..=MAX_ACCOUNT_COUNT))]
     pub accounts: Option<u32>,
@@ -65,6 +68,7 @@ impl CreationOptions {
             follower_count: self.followers.unwrap_or(0),
             worker_threads: self.worker_threads,
             placement,
+            regions: (self.regions.as_deref().map(RegionLayout::load)).transpose()?,
         };
         let slot = self
             .genesis_slot

@@ -112,7 +112,7 @@ pub struct Directory {
 pub struct Selection {
     #[command(flatten)]
     directory: Directory,
-    /// Node names, such as p0 f1
+    /// Nodes, regions or roles, such as p0 east followers east.producers
     #[arg(value_name = "NODE", required = true)]
     names: Vec<String>,
 }
@@ -223,8 +223,14 @@ impl Selection {
         output: Output,
         change: impl FnOnce(&mut Devnet, &[String]) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        self.directory
-            .apply_change(output, |devnet| change(devnet, &self.names))
+        self.directory.apply_change(output, |devnet| {
+            let mut names = Vec::new();
+            for selector in &self.names {
+                let nodes = devnet.select_nodes(selector)?;
+                names.extend(nodes.into_iter().map(|node| node.name.clone()));
+            }
+            change(devnet, &names)
+        })
     }
 }
 

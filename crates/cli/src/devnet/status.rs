@@ -44,7 +44,10 @@ fn format_row(report: &NodeReport) -> [String; 7] {
     let faults = faults.into_iter().flatten().collect::<Vec<_>>().join(", ");
     [
         report.node.name.clone(),
-        report.node.role.to_string(),
+        match &report.node.region {
+            Some(region) => format!("{} in {region}", report.node.role),
+            None => report.node.role.to_string(),
+        },
         report.node.api_url.clone(),
         state,
         height,

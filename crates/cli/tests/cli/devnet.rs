@@ -185,3 +185,32 @@ fn generate_writes_the_same_files_on_every_machine() {
             .contains("api_address = \"0.0.0.0:8480\"")
     );
 }
+
+#[test]
+fn regions_delay_both_directions_and_name_their_nodes() {
+    let workspace = Workspace::new();
+    let link = r#"{ between = ["near", "far"], round_trip_ms = 1400 }"#;
+    workspace.write_file(
+        "regions.toml",
+        format!("regions = [\"near\", \"far\"]\nlinks = [{link}]"),
+    );
+    let options = "--producers 1 --followers 2 --accounts 1 --regions regions.toml";
+    let devnet = TestDevnet::start_in(workspace, options);
+    let signed = devnet.sign_requests(&[create_request("player0", "roll", json!({}))]);
+    let start_time = std::time::Instant::now();
+    let results = devnet.submit_signed("f1", &signed, "?wait=final");
+    assert_eq!(results[0]["receipt"]["outcome"], "executed");
+    assert!(start_time.elapsed().as_millis() >= 1_400);
+
+    let list_cut_off_nodes = |selector: &str| {
+        let nodes = devnet.run_verb(&format!("partition {selector}"));
+        devnet.run_verb("heal");
+        let nodes = nodes.iter().filter(|node| node["partition_group"] != 0);
+        Value::from_iter(nodes.map(|node| node["name"].clone()))
+    };
+    assert_eq!(list_cut_off_nodes("near"), json!(["p0", "f0"]));
+    assert_eq!(
+        list_cut_off_nodes("near.followers far"),
+        json!(["f0", "f1"])
+    );
+}
