@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use meterchain_metering::window::{WindowOverflow, compute_usage, find_retry_slot};
 use meterchain_state::State;
+use meterchain_types::timing::LeaderSchedule;
 use meterchain_types::{
     Account, EpochConfig, LocalFault, Name, Refusal, SignedHeader, SignedTransaction,
 };
@@ -25,6 +26,8 @@ pub struct ChainState {
     pub history: RecentHistory,
     /// The epoch that governs the next block.
     pub epoch: Arc<EpochConfig>,
+    /// The leaders of that epoch's later views.
+    pub schedule: LeaderSchedule,
 }
 
 impl ChainState {
@@ -48,11 +51,13 @@ impl ChainState {
         let config = records::read_epoch(&state, epoch)?.ok_or_else(|| {
             LocalFault::Corruption(format!("the state of block {height} lacks epoch {epoch}"))
         })?;
+        let config = Arc::new(config);
         Ok(Self {
             header: Arc::new(header),
             state,
             history,
-            epoch: Arc::new(config),
+            schedule: LeaderSchedule::new(config.clone()),
+            epoch: config,
         })
     }
 

@@ -8,6 +8,7 @@ use indexmap::IndexSet;
 use meterchain_metering::{TimeRange, compute_seed_input};
 use meterchain_platform::Job;
 use meterchain_state::{State, StateReader};
+use meterchain_types::timing::LeaderSchedule;
 use meterchain_types::{
     Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, Incarnation, LocalFault,
     Name, Producer, Rules, SeedProof, Signature, SignedHeader, SignedTransaction, SystemAction,
@@ -158,7 +159,7 @@ impl OpenBlock {
             }
             .into());
         }
-        let leader = parent.epoch.get_leader(context.view).ok_or_else(|| {
+        let leader = parent.schedule.get_leader(context.view).ok_or_else(|| {
             LocalFault::Corruption(format!("epoch {} has no producer", context.epoch))
         })?;
         let expected_entry_count = parent.history.latest_id_count;
@@ -327,6 +328,7 @@ impl OpenBlock {
             header: Arc::new(SignedHeader::new(header, signature)),
             state,
             history,
+            schedule: LeaderSchedule::new(epoch.clone()),
             epoch,
         })
     }

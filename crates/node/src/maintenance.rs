@@ -41,7 +41,7 @@ pub(crate) fn compute_checkpoint_backlog(state_store: &StateStore) -> f64 {
 fn is_turn_near(state: &ChainState, producer_key: Option<PublicKey>) -> bool {
     let view_count = (state.epoch.producers.len() as u64 - 1).min(4);
     let mut leaders =
-        (1..=view_count).filter_map(|offset| state.epoch.get_leader(state.header.view + offset));
+        (1..=view_count).filter_map(|offset| state.schedule.get_leader(state.header.view + offset));
     leaders.any(|leader| Some(leader.public_key) == producer_key)
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meterchain_chain::{ChainState, RecentHistory};
+use meterchain_types::timing::LeaderSchedule;
 use meterchain_types::{EpochConfig, TransactionId};
 
 use crate::wire::{Round, StreamPosition};
@@ -18,6 +19,8 @@ const HEIGHT_WINDOW: u64 = 16;
 pub(crate) struct Progress {
     /// The epoch after the last final block.
     pub epoch: Arc<EpochConfig>,
+    /// The leaders of the views after that block.
+    pub schedule: LeaderSchedule,
     pub final_round: Round,
     /// The round whose leader builds the next block.
     pub open_round: Round,
@@ -43,6 +46,7 @@ impl Progress {
         };
         Self {
             epoch: final_state.epoch.clone(),
+            schedule: final_state.schedule.clone(),
             final_round: Round::of_header(&final_state.header),
             open_round: Round::of_header(&head.header).max(epoch_start).add_views(1),
             head_height: head.header.height,

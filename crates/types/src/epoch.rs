@@ -1,8 +1,11 @@
 //! The producers and parameters that govern a run of blocks.
 
+mod schedule;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+pub use self::schedule::LeaderSchedule;
 use crate::{
     Hash, LocalFault, Name, PublicKey, Rules, SLOT_DURATION_US, SeedKey, Version, WINDOW_SLOTS,
 };

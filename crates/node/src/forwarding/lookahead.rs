@@ -57,8 +57,13 @@ impl Lookahead {
     /// Updates [`Self::view_count`] for a new head block.
     pub fn record_block(&mut self, mesh: &Mesh, progress: &Progress) {
         let (epoch, own_name) = (&progress.epoch, mesh.get_own_name(&progress.epoch));
-        let is_own_turn =
-            |round: &&Round| epoch.get_leader(round.view).map(|leader| leader.name) == own_name;
+        let is_own_turn = |round: &&Round| {
+            progress
+                .schedule
+                .get_leader(round.view)
+                .map(|leader| leader.name)
+                == own_name
+        };
         if let Some(round) = progress.skipped_rounds.iter().rfind(is_own_turn) {
             self.end_round = round.add_views(2 * epoch.producers.len() as u64 + 2);
         }

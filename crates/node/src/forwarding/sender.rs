@@ -176,7 +176,7 @@ impl Forwarder {
             .mesh
             .as_ref()
             .and_then(|mesh| mesh.get_own_name(&progress.epoch));
-        let get_leader = |round: Round| Some(progress.epoch.get_leader(round.view)?.name);
+        let get_leader = |round: Round| Some(progress.schedule.get_leader(round.view)?.name);
         let mut round = progress.open_round.add_views(self.lookahead.view_count);
         if get_leader(round) == own_name {
             round = round.add_views(1);

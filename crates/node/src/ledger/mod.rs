@@ -408,7 +408,7 @@ impl Ledger {
         if round > self.compilation_round
             && round.epoch == head.epoch.epoch
             && round <= self.fork_choice.get_entered_round()
-            && (head.epoch.get_leader(round.view)).is_some_and(|leader| leader.name == peer)
+            && (head.schedule.get_leader(round.view)).is_some_and(|leader| leader.name == peer)
         {
             self.compilation_round = round;
             self.services.chain.share_modules(head, code_hashes)?;
@@ -470,7 +470,7 @@ impl Ledger {
             && let Some(leader) = self
                 .fork_choice
                 .get_final_state()
-                .epoch
+                .schedule
                 .get_leader(round.view)
         {
             (self.services.feedback).record_replay(mesh, leader.name, round, entry_count);
@@ -616,9 +616,9 @@ impl Ledger {
         {
             self.block_sync.expedite_request(&turn.parent_id, now);
         }
-        let epoch = &self.fork_choice.get_final_state().epoch;
+        let state = self.fork_choice.get_final_state();
         let list_peers = |round| {
-            (mesh.as_ref()).map_or_else(Vec::new, |mesh| transfer::list_sources(mesh, epoch, round))
+            (mesh.as_ref()).map_or_else(Vec::new, |mesh| transfer::list_sources(mesh, state, round))
         };
         for action in self.block_sync.poll_requests(now, list_peers) {
             match action {

@@ -1,5 +1,6 @@
 //! Sends and authenticates whole blocks on the mesh.
 
+use meterchain_chain::ChainState;
 use meterchain_consensus::Channel;
 use meterchain_crypto::verify_signature;
 use meterchain_types::{Block, EpochConfig, Hash, Name, decode, encode};
@@ -10,9 +11,9 @@ use crate::wire::{BlockMessage, BlockPart, Round, encode_message};
 const PART_BYTES: usize = 1 << 20;
 
 /// Returns the producers to ask for the block of `round`: the active ones first, led by its leader.
-pub(super) fn list_sources(mesh: &Mesh, epoch: &EpochConfig, round: Round) -> Vec<Name> {
-    let leader = epoch.get_leader(round.view).map(|producer| producer.name);
-    let mut peers = mesh.list_peers(epoch);
+pub(super) fn list_sources(mesh: &Mesh, state: &ChainState, round: Round) -> Vec<Name> {
+    let leader = (state.schedule.get_leader(round.view)).map(|producer| producer.name);
+    let mut peers = mesh.list_peers(&state.epoch);
     peers.sort_by_key(|peer| (!mesh.status.is_peer_active(peer), Some(*peer) != leader));
     peers
 }

@@ -188,7 +188,7 @@ impl StreamReceiver {
         let is_replayable = (self.progress.borrow()).is_position_relevant(assembly.get_position());
         let round = assembly.get_position().round();
         let leader =
-            (self.progress.borrow().epoch.get_leader(round.view)).map(|leader| leader.name);
+            (self.progress.borrow().schedule.get_leader(round.view)).map(|leader| leader.name);
         while let Some(event) = assembly.poll_event() {
             if let Some((mesh, leader)) = self.mesh.as_ref().zip(leader) {
                 match &event {
@@ -215,8 +215,8 @@ impl StreamReceiver {
         });
         self.gaps = gaps.take(MAX_REPAIR_CHUNK_COUNT).collect();
         if let Some((round, _)) = self.gaps.first() {
-            let epoch = self.progress.borrow().epoch.clone();
-            let round_trip = (self.mesh.as_ref().zip(epoch.get_leader(round.view)))
+            let schedule = self.progress.borrow().schedule.clone();
+            let round_trip = (self.mesh.as_ref().zip(schedule.get_leader(round.view)))
                 .and_then(|(mesh, leader)| mesh.status.get_round_trip(&leader.name));
             let delay = REPAIR_DELAY + round_trip.unwrap_or_default();
             self.repair_timer = self.feedback.timers.start(delay);
@@ -225,7 +225,7 @@ impl StreamReceiver {
 
     /// Asks the leaders for the chunks that are still missing.
     fn request_repairs(&mut self) {
-        let epoch = self.progress.borrow().epoch.clone();
+        let schedule = self.progress.borrow().schedule.clone();
         let now = self.feedback.timers.get_uptime();
         self.gaps.retain(|(round, index)| {
             (self.assemblies.get(round))
@@ -235,7 +235,7 @@ impl StreamReceiver {
             let indexes: Vec<u32> = (assembly.list_missing_indexes())
                 .filter(|index| self.gaps.contains(&(*round, *index)))
                 .collect();
-            if let Some((mesh, leader)) = self.mesh.as_ref().zip(epoch.get_leader(round.view))
+            if let Some((mesh, leader)) = self.mesh.as_ref().zip(schedule.get_leader(round.view))
                 && !indexes.is_empty()
             {
                 debug!(view = round.view, ?indexes, "requested missing chunks");
@@ -261,7 +261,8 @@ impl StreamReceiver {
         bytes: &Bytes,
     ) -> bool {
         let epoch = self.progress.borrow().epoch.clone();
-        let leader = epoch.get_leader(round.view).map(|producer| producer.name);
+        let leader =
+            (self.progress.borrow().schedule.get_leader(round.view)).map(|producer| producer.name);
         if let Some(mesh) = &self.mesh
             && (route.is_some() || peer == leader)
         {
@@ -289,7 +290,7 @@ impl StreamReceiver {
     fn accept_fragment(&mut self, peer: Name, fragment: Fragment, message: Bytes) -> Option<Chunk> {
         let (mesh, epoch) = (self.mesh.clone()?, self.progress.borrow().epoch.clone());
         let (round, now) = (fragment.position.round(), self.feedback.timers.get_uptime());
-        let is_from_leader = epoch.get_leader(round.view)?.name == peer;
+        let is_from_leader = self.progress.borrow().schedule.get_leader(round.view)?.name == peer;
         if (self.assemblies.get(&round))
             .is_some_and(|assembly| !assembly.fragments.needs_fragment(&fragment, is_from_leader))
         {
@@ -367,7 +368,7 @@ impl StreamReceiver {
         self.assemblies
             .retain(|round, _| progress.is_round_relevant(*round) || follows_certificate(*round));
         (self.unrelayed_chunks).retain(|(round, _)| self.assemblies.contains_key(round));
-        let leader = progress.epoch.get_leader(position.context.view)?;
+        let leader = progress.schedule.get_leader(position.context.view)?;
         ((progress.is_position_relevant(&position) || follows_certificate(position.round()))
             && verify_signature(&leader.public_key, message, signature))
         .then(|| {

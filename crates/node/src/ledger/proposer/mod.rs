@@ -222,7 +222,7 @@ impl Proposer {
             && next_round > self.granted_round
             && !fork_choice.is_vote_pending()
             && head.header.next_epoch.is_none()
-            && head.epoch.get_leader(next_round.view)?.public_key == public_key)
+            && head.schedule.get_leader(next_round.view)?.public_key == public_key)
             .then(|| ViewContext {
                 epoch: round.epoch,
                 view: next_round.view,
