@@ -460,7 +460,7 @@ impl BlockBuilder {
         let required = output.required_cost;
         let entry = BlockEntry {
             transaction: transaction.clone(),
-            receipt: output.receipt,
+            receipt: output.receipt.into(),
         };
         let (id, budget) = (transaction.id(), self.block.budget);
         if entry.receipt.outcome() == Outcome::Rejected {

@@ -154,6 +154,7 @@ fn forge_entry(
         transaction,
         receipt,
     } = entry;
+    let receipt: &mut Receipt = receipt;
     let (floor_us, ceiling_us) = (
         band.compute_floor_us(receipt.fuel),
         band.compute_ceiling_us(receipt.fuel),

@@ -128,7 +128,7 @@ pub fn rebuild_block(parent: &ChainState, header: &mut BlockHeader, entries: &mu
         let claimed_stop = receipt
             .error_code
             .filter(|code| matches!(code, ErrorCode::CpuExceeded { .. }));
-        *receipt = Receipt {
+        **receipt = Receipt {
             error_code: claimed_stop.or(output.receipt.error_code),
             cpu_us: receipt.cpu_us,
             ..output.receipt

@@ -219,6 +219,7 @@ impl TestChain {
             .expect("the builder includes the transaction")
             .receipt
             .clone()
+            .into()
     }
 
     /// Runs `script` as `player0` in a block of its own.

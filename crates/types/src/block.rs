@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::{read_extended, write_extended};
 use crate::{
-    BodyCommitments, EpochConfig, Hash, Incarnation, LocalFault, Name, Receipt, Rules, SeedProof,
-    Signature, SignedTransaction,
+    BodyCommitments, EncodedReceipt, EpochConfig, Hash, Incarnation, LocalFault, Name, Rules,
+    SeedProof, Signature, SignedTransaction,
 };
 
 /// The position of a block, fixed before its first transaction runs.
@@ -199,13 +199,13 @@ impl BorshDeserialize for SignedHeader {
     }
 }
 
-/// A transaction with its recorded result.
+/// A transaction with its recorded result. Both hold their encoding, and clones share them.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlockEntry {
     /// The transaction.
     pub transaction: SignedTransaction,
     /// The result, with the input log.
-    pub receipt: Receipt,
+    pub receipt: EncodedReceipt,
 }
 
 /// A sealed block. Clones share the header and the entries.

@@ -3,7 +3,6 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest, Sha256};
 
-use crate::encoding::encode_into;
 use crate::{BlockEntry, Hash, TransactionId};
 
 /// SHA-256 digests of three concatenations over a block's entries, in block order.
@@ -42,7 +41,6 @@ pub struct BodyHasher {
     ids: Sha256,
     transactions: Sha256,
     receipts: Sha256,
-    buffer: Vec<u8>,
 }
 
 impl BodyHasher {
@@ -50,9 +48,7 @@ impl BodyHasher {
     pub fn update(&mut self, entry: &BlockEntry) {
         self.ids.update(entry.transaction.id());
         self.transactions.update(entry.transaction.as_bytes());
-        self.buffer.clear();
-        encode_into(&entry.receipt, &mut self.buffer);
-        self.receipts.update(&self.buffer);
+        self.receipts.update(entry.receipt.as_bytes());
     }
 
     /// Returns the commitments to the entries added so far.

@@ -3,6 +3,7 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 
 /// Bytes that are not the canonical encoding of the expected type.
 #[derive(Debug, thiserror::Error)]
@@ -21,6 +22,19 @@ pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
 /// Appends the canonical encoding of `value` to `bytes`.
 pub fn encode_into(value: &(impl BorshSerialize + ?Sized), bytes: &mut Vec<u8>) {
     value.serialize(bytes).expect(INFALLIBLE);
+}
+
+/// Returns the canonical encoding of `value`, without an allocation if it has at most `N` bytes.
+pub(crate) fn encode_inline<const N: usize>(value: &impl BorshSerialize) -> SmallVec<[u8; N]> {
+    let mut buffer = [0; N];
+    let mut unused = &mut buffer[..];
+    match value.serialize(&mut unused) {
+        Ok(()) => {
+            let byte_count = N.saturating_sub(unused.len());
+            SmallVec::from_buf_and_len(buffer, byte_count)
+        }
+        Err(_) => encode(value).into(),
+    }
 }
 
 /// Returns the length of the canonical encoding of `value`.

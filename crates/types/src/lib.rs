@@ -19,6 +19,7 @@ mod change_slots;
 mod commitment;
 mod cost;
 pub mod decimal;
+mod encoded_receipt;
 mod encoding;
 mod epoch;
 mod fault;
@@ -48,6 +49,7 @@ pub use certificate::{Certificate, FinalBlock};
 pub use change_slots::ChangeSlots;
 pub use commitment::{BodyCommitments, BodyHasher};
 pub use cost::ResourceCost;
+pub use encoded_receipt::EncodedReceipt;
 pub use encoding::{
     DecodeError, Version, decode, encode, encode_into, get_encoded_length, read_extended,
     write_extended,

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
 use crate::byte_array::define_byte_array;
-use crate::encoding::{create_decode_error, read_extended, write_extended};
+use crate::encoding::{create_decode_error, encode_inline, read_extended, write_extended};
 use crate::{Hash, Name, PublicKey, Signature, Version, encode, get_encoded_length};
 
 /// The maximum encoded size of a signed transaction. A deployment carries its module.
@@ -231,15 +231,19 @@ struct SignedParts {
 impl SignedTransaction {
     /// Attaches `authorizations` to `body`.
     pub fn new(body: Transaction, authorizations: Vec<Authorization>) -> Self {
-        let encoded = encode(&(&body, &authorizations));
+        Self::from_parts(body, SmallVec::from_slice(&authorizations))
+    }
+
+    fn from_parts(body: Transaction, authorizations: SmallVec<[Authorization; 1]>) -> Self {
+        let encoded = encode_inline(&(&body, &authorizations[..]));
         let digest = compute_digest(&encoded[..get_encoded_length(&body)]);
         let id = body.derive_id(&encoded, || digest);
         Self(Arc::new(SignedParts {
             id,
             digest,
             body,
-            authorizations: SmallVec::from_slice(&authorizations),
-            encoded: encoded.into(),
+            authorizations,
+            encoded,
         }))
     }
 
@@ -329,8 +333,12 @@ impl BorshSerialize for SignedTransaction {
 
 impl BorshDeserialize for SignedTransaction {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (body, authorizations) = BorshDeserialize::deserialize_reader(reader)?;
-        let transaction = Self::new(body, authorizations);
+        let (body, authorization_count) = <(Transaction, u32)>::deserialize_reader(reader)?;
+        let mut authorizations = SmallVec::new();
+        for _ in 0..authorization_count {
+            authorizations.push(Authorization::deserialize_reader(reader)?);
+        }
+        let transaction = Self::from_parts(body, authorizations);
         transaction.check_limits().map_err(create_decode_error)?;
         Ok(transaction)
     }

@@ -62,7 +62,7 @@ fn run_checked(chain: &TestChain, transaction: Transaction) -> Receipt {
         (simulated.error_code, &simulated.calls),
         (receipt.error_code, &receipt.calls)
     );
-    receipt
+    receipt.into()
 }
 
 fn run_script(chain: &TestChain, script: &[Step]) -> Receipt {

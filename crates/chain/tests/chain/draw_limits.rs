@@ -18,7 +18,7 @@ fn has_drawn(receipt: &Receipt) -> bool {
 fn run_checked(chain: &TestChain, transaction: Transaction) -> Receipt {
     let (block, _) = chain.build_block(&[chain.sign_transaction(transaction)]);
     assert_eq!(get_verdict(chain, &block), Ok(()));
-    block.entries[0].receipt.clone()
+    block.entries[0].receipt.clone().into()
 }
 
 fn run_limited(chain: &TestChain, script: &[Step], max_cpu_us: u64) -> Receipt {
@@ -112,7 +112,7 @@ fn version_2_accepts_a_draw_that_a_callee_has_cancelled() {
             };
             entries.push(BlockEntry {
                 transaction,
-                receipt,
+                receipt: receipt.into(),
             });
             rebuild_block(&chain.head, header, entries);
             let receipt = &mut entries[0].receipt;
@@ -380,7 +380,8 @@ fn callee_between_the_reservation_and_the_draw_cancels_no_loss() {
                     .clone()
                     .append_block(&[sign_script(&chain, &script, limit_us)]);
                 // A leader can leave out the run before its draw.
-                (block.entries.first()).map_or_else(Receipt::default, |entry| entry.receipt.clone())
+                (block.entries.first())
+                    .map_or_else(Receipt::default, |entry| entry.receipt.clone().into())
             });
             assert!(has_drawn(&receipt));
             assert_eq!(receipt.error_code, None, "version {}", rules.version);

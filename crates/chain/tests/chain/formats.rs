@@ -133,7 +133,7 @@ fn transactions_blocks_and_certificates_are_stable() {
             header,
             vec![BlockEntry {
                 transaction,
-                receipt,
+                receipt: receipt.into(),
             }],
             &chain.get_leader_keys(),
         ),

@@ -41,7 +41,7 @@ fn play_with_call(chain: &mut TestChain, steps: &[Step]) -> (CallId, Receipt) {
     let transaction = sign_script(chain, &script, 5_000);
     let id = CallId::new(transaction.id(), 0);
     let block = chain.append_block(&[transaction]);
-    (id, block.entries[0].receipt.clone())
+    (id, block.entries[0].receipt.clone().into())
 }
 
 fn sign_retry(chain: &TestChain, sender: &str, id: CallId) -> SignedTransaction {
@@ -59,7 +59,7 @@ fn sign_retry(chain: &TestChain, sender: &str, id: CallId) -> SignedTransaction 
 
 fn retry_call(chain: &mut TestChain, id: CallId) -> Receipt {
     let block = chain.append_block(&[sign_retry(chain, "player1", id)]);
-    block.entries[0].receipt.clone()
+    block.entries[0].receipt.clone().into()
 }
 
 #[test]

@@ -77,7 +77,12 @@ fn generate_receipts(
         (builder.execute_batch(&transactions, trial, |_| false)).unwrap();
         let (block, _) = builder.seal().unwrap();
         assert_eq!(get_verdict(chain, &block), Ok(()));
-        Vec::from_iter(block.entries.iter().map(|entry| entry.receipt.clone()))
+        Vec::from_iter(
+            block
+                .entries
+                .iter()
+                .map(|entry| Receipt::clone(&entry.receipt)),
+        )
     })
 }
 

@@ -371,6 +371,7 @@ fn check_cpu_exceeded(
             cpu_us,
             ..Receipt::default()
         }
+        .into()
     })
 }
 

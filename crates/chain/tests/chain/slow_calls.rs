@@ -34,6 +34,7 @@ fn run_script(chain: &TestChain, script: &[Step]) -> Receipt {
     build_checked_block(chain, script).entries[0]
         .receipt
         .clone()
+        .into()
 }
 
 fn has_timed_out(receipt: &Receipt) -> bool {

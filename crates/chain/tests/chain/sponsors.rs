@@ -6,7 +6,7 @@ use meterchain_platform::WorkerPool;
 use meterchain_testkit::Step::{self, *};
 use meterchain_testkit::{TestChain, derive_full_key, parse_name};
 use meterchain_types::{
-    ErrorCode, Receipt, Refusal, Rules, SignedTransaction, Sponsorship, SystemAction, Transaction,
+    ErrorCode, Refusal, Rules, SignedTransaction, Sponsorship, SystemAction, Transaction,
 };
 
 use crate::support::*;
@@ -76,7 +76,7 @@ fn sponsor_is_charged_once_and_the_player_is_not() {
     let block = chain.append_block(&[transactions.clone(), transactions.clone()].concat());
     assert!(chain.append_block(&transactions).entries.is_empty());
     let receipts = Vec::from_iter(block.entries.iter().map(|entry| &entry.receipt));
-    let charged_us: u64 = receipts.iter().copied().map(Receipt::charged_us).sum();
+    let charged_us: u64 = receipts.iter().map(|receipt| receipt.charged_us()).sum();
     assert_eq!(
         (receipts.len(), charged_us),
         (3, receipts[0].cpu_us + receipts[1].cpu_us)

@@ -88,7 +88,7 @@ impl TestChain {
         let transaction = create_transaction(height, self.payload_bytes);
         let entries = vec![BlockEntry {
             transaction,
-            receipt,
+            receipt: receipt.into(),
         }];
         let leader_index = (self.epoch.epoch + height) as usize % SIGNER_COUNT;
         let header = BlockHeader {

@@ -250,7 +250,7 @@ fn run_simulation(
         slot: head.compute_next_slot(time.0),
         entry: &BlockEntry {
             transaction: SignedTransaction::new(transaction, Vec::new()),
-            receipt: simulation.receipt,
+            receipt: simulation.receipt.into(),
         },
     };
     let warnings = simulation.warnings.iter().map(|warning| SimulationWarning {

@@ -69,7 +69,7 @@ impl MaskedEntry {
         predictor: Predictor,
         mut get_key_index: impl FnMut(PublicKey) -> u32,
     ) -> Self {
-        let (mut body, mut receipt) = (transaction.body().clone(), receipt.clone());
+        let (mut body, mut receipt) = (transaction.body().clone(), Receipt::clone(receipt));
         body.expiry_slot = body.expiry_slot.wrapping_sub(predictor.slot);
         predictor.mask_inputs(&transaction.id(), &mut receipt.inputs, u64::wrapping_sub);
         let authorizations = (transaction.authorizations().iter())
@@ -111,7 +111,7 @@ impl MaskedEntry {
         predictor.mask_inputs(&transaction.id(), &mut receipt.inputs, u64::wrapping_add);
         Ok(BlockEntry {
             transaction,
-            receipt,
+            receipt: receipt.into(),
         })
     }
 }

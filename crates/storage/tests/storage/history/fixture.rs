@@ -44,7 +44,8 @@ pub fn create_entry(sender: Name, expiry_slot: u64, salt: u64) -> BlockEntry {
             ][..salt as usize % 4]
                 .to_vec(),
             ..Receipt::default()
-        },
+        }
+        .into(),
     }
 }
 

@@ -135,7 +135,7 @@ fn measure_entry_bytes(incarnation: Option<u32>) -> u64 {
             };
             BlockEntry {
                 transaction,
-                receipt,
+                receipt: receipt.into(),
             }
         });
         let entries = entries.collect();
