@@ -348,7 +348,22 @@ impl BlockBuilder {
         &mut self,
         transactions: &'a [SignedTransaction],
         trial: TrialLimit,
-        mut should_stop: impl FnMut(BlockUsage, RunCost) -> bool,
+        should_stop: impl FnMut(BlockUsage, RunCost) -> bool,
+    ) -> Result<BatchReport<'_, 'a>, LocalFault> {
+        self.execute_within(transactions, trial, should_stop, || false)
+    }
+
+    /// Like [`Self::execute_batch`], with two conditions that are checked between transactions.
+    ///
+    /// `is_limit_reached` gets the usage and the cost of the latest run, and ends the batch at once.
+    /// It must read no clock, because real time also depends on the draws of later transactions, which
+    /// run meanwhile. `is_late` may, and ends the batch after the last transaction that has started.
+    pub fn execute_within<'a>(
+        &mut self,
+        transactions: &'a [SignedTransaction],
+        trial: TrialLimit,
+        mut is_limit_reached: impl FnMut(BlockUsage, RunCost) -> bool,
+        mut is_late: impl FnMut() -> bool,
     ) -> Result<BatchReport<'_, 'a>, LocalFault> {
         let mut runs: Vec<RunReport> = Vec::with_capacity(transactions.len());
         let first_index = self.entries.len();
@@ -375,7 +390,7 @@ impl BlockBuilder {
                 break;
             }
             let latest_cost = runs.last().map_or(RunCost::default(), |run| run.cost);
-            if index > 0 && should_stop(self.get_usage(), latest_cost) {
+            if index > 0 && (is_limit_reached(self.get_usage(), latest_cost) || is_late()) {
                 remaining = &transactions[index..];
                 break;
             }

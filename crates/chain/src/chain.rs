@@ -110,6 +110,11 @@ impl Chain {
         }
     }
 
+    /// Returns how many threads can execute one batch, the calling one included.
+    pub fn get_execution_thread_count(&self) -> usize {
+        self.speculation_worker_count.saturating_add(1)
+    }
+
     /// Runs contracts on `engine` instead of the process-wide one.
     #[must_use]
     pub fn with_engine(self, engine: Engine) -> Self {
