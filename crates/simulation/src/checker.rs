@@ -40,6 +40,8 @@ pub(crate) struct Checker {
     /// The true time at which each transfer of the steady load was submitted.
     pub submission_times_us: BTreeMap<TransactionId, u64>,
     pub latencies_ms: Vec<u64>,
+    pub final_submission_times_ms: Vec<u64>,
+    pub entry_counts: Vec<usize>,
     pub producers: Vec<(u64, Name)>,
     /// The state after each final block, by height.
     states: Vec<ChainState>,
@@ -79,6 +81,8 @@ impl Checker {
             block_logs: BTreeMap::new(),
             submission_times_us: BTreeMap::new(),
             latencies_ms: Vec::new(),
+            final_submission_times_ms: Vec::new(),
+            entry_counts: Vec::new(),
             producers: Vec::new(),
             states: vec![state],
             final_transactions: BTreeSet::new(),
@@ -175,6 +179,7 @@ impl Checker {
             block_time_us <= true_time_us + MAX_BLOCK_LEAD_US,
             "final block {height} is dated ahead"
         );
+        let genesis_time_us = get_block_time_us(self.states[0].header.slot).unwrap();
         let mut previous_time_us = block_time_us - 500_000;
         for entry in block.entries.iter() {
             let id = entry.transaction.id();
@@ -182,9 +187,10 @@ impl Checker {
                 self.final_transactions.insert(id),
                 "transaction {id} is final twice"
             );
-            let submission_time_us = self.submission_times_us.remove(&id);
-            self.latencies_ms
-                .extend(submission_time_us.map(|time_us| (true_time_us - time_us) / 1_000));
+            if let Some(time_us) = self.submission_times_us.remove(&id) {
+                self.latencies_ms.push((true_time_us - time_us) / 1_000);
+                (self.final_submission_times_ms).push((time_us - genesis_time_us) / 1_000);
+            }
             check_inputs(entry, &mut previous_time_us, block_time_us);
             self.draws.record_final_entry(entry, block.header.seed());
             let is_large = get_encoded_length(&entry.receipt) >= LARGE_RECEIPT_BYTES;
@@ -214,7 +220,7 @@ impl Checker {
                 "usage window of {name} at height {height}"
             );
         }
-        let genesis_time_us = get_block_time_us(self.states[0].header.slot).unwrap();
+        self.entry_counts.push(block.entries.len());
         self.producers.push((
             (true_time_us - genesis_time_us) / 1_000,
             block.header.producer,

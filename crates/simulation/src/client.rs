@@ -89,6 +89,13 @@ impl TransactionGenerator {
         self.sign_call(1, call, slot + LIFETIME_SLOTS)
     }
 
+    /// Returns a light call of a random player, whose arguments have `byte_count` bytes.
+    pub fn generate_padded_call(&mut self, byte_count: usize, slot: u64) -> SignedTransaction {
+        let call = ("arcade", "roll", vec![0; byte_count], DEFAULT_MAX_CPU_US);
+        let player_index = self.rng.random_range(1..PLAYER_COUNT);
+        self.sign_call(player_index, call, slot + LIFETIME_SLOTS)
+    }
+
     /// Returns a call that draws, and then emits about `byte_count` bytes.
     pub fn generate_large_receipt(&mut self, byte_count: usize, slot: u64) -> SignedTransaction {
         let call = (

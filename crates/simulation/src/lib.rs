@@ -16,8 +16,10 @@ mod node_process;
 mod observation;
 mod runtime;
 mod scenario;
+mod topology;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -30,6 +32,7 @@ use tracing_subscriber::filter::Targets;
 pub use byzantine::{Attack, VotingStyle};
 pub use coin::LosingPath;
 pub use scenario::{DiskFault, Fault, Scenario, ScheduledFault};
+pub use topology::{RegionPair, Topology};
 
 /// How often each fault and rare path occurred.
 pub type Counters = BTreeMap<String, u64>;
@@ -43,6 +46,10 @@ pub struct Report {
     pub counters: Counters,
     /// The time from submission to finality of each transfer of [`Scenario::transfers_per_second`], in the order of finality.
     pub latencies_ms: Vec<u64>,
+    /// The time since genesis at which each transfer of [`Self::latencies_ms`] was submitted.
+    pub submission_times_ms: Vec<u64>,
+    /// The number of entries in each block of [`Self::producers`].
+    pub entry_counts: Vec<usize>,
     /// The producer of each final block, with the time of its finality since genesis.
     pub producers: Vec<(u64, Name)>,
 }
@@ -50,9 +57,16 @@ pub struct Report {
 impl Report {
     /// Returns the latency that `percent` of the transfers did not exceed.
     pub fn get_latency_ms(&self, percent: usize) -> u64 {
-        let mut latencies_ms = self.latencies_ms.clone();
+        self.get_window_latency_ms(0..u64::MAX, percent)
+    }
+
+    /// The same for the transfers that were submitted within `window_ms`.
+    pub fn get_window_latency_ms(&self, window_ms: Range<u64>, percent: usize) -> u64 {
+        let transfers = self.submission_times_ms.iter().zip(&self.latencies_ms);
+        let transfers = transfers.filter(|(time_ms, _)| window_ms.contains(*time_ms));
+        let mut latencies_ms = Vec::from_iter(transfers.map(|(_, latency_ms)| *latency_ms));
         latencies_ms.sort_unstable();
-        latencies_ms[(self.latencies_ms.len() * percent).div_ceil(100) - 1]
+        latencies_ms[(latencies_ms.len() * percent).div_ceil(100) - 1]
     }
 
     /// Returns the counter `name`, or 0.
@@ -97,6 +111,8 @@ pub fn run_scenario(scenario: &Scenario, log_filter: Targets) -> Result<Report, 
         fingerprint: format!("{schedule_digest}-{}", checker.get_head().header.id()),
         counters: checker.counters.clone(),
         latencies_ms: checker.latencies_ms.clone(),
+        submission_times_ms: checker.final_submission_times_ms.clone(),
+        entry_counts: checker.entry_counts.clone(),
         producers: checker.producers.clone(),
     })
 }

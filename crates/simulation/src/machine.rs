@@ -65,6 +65,13 @@ impl Disk {
     }
 }
 
+/// What happens to the packets from one region to another.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RegionLink {
+    pub delay: Duration,
+    pub loss_ppm: u32,
+}
+
 /// The machine's current behaviour. Faults change it.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Conditions {
@@ -93,8 +100,8 @@ pub(crate) struct Conditions {
     pub loss_percent: u32,
     /// Of a million packets that the machine sends, how many are lost.
     pub packet_loss_ppm: u32,
-    /// The delay of the packets that the machine sends to each region, while regions are apart.
-    pub region_delays: Vec<Duration>,
+    /// The link from the machine's region to each region.
+    pub region_links: Vec<RegionLink>,
     pub region_index: usize,
     pub blocks_datagrams: bool,
     pub paused_until: Option<SystemTime>,
@@ -242,18 +249,21 @@ impl Machine {
 
     /// Returns the time that a packet takes from this machine's link to that of `destination`.
     pub fn draw_transit_time(&self, destination: &Self) -> Duration {
-        let region_index = destination.conditions.lock().region_index;
-        let fixed_delay = {
-            let conditions = self.conditions.lock();
-            let region_delay = conditions.region_delays.get(region_index).copied();
-            conditions.added_delay + region_delay.unwrap_or_default()
-        };
+        let region_delay = self.get_region_link(destination).delay;
+        let fixed_delay = self.conditions.lock().added_delay + region_delay;
         fixed_delay + self.draw_network_latency() + destination.draw_network_latency()
     }
 
-    /// Returns whether any of the next `packet_count` packets is lost.
-    pub fn draw_packet_loss(&self, packet_count: usize) -> bool {
-        let loss_ppm = self.conditions.lock().packet_loss_ppm;
+    fn get_region_link(&self, destination: &Self) -> RegionLink {
+        let region_index = destination.conditions.lock().region_index;
+        let links = &self.conditions.lock().region_links;
+        links.get(region_index).copied().unwrap_or_default()
+    }
+
+    /// Returns whether any of the next `packet_count` packets to `destination` is lost.
+    pub fn draw_packet_loss(&self, destination: &Self, packet_count: usize) -> bool {
+        let region_loss_ppm = self.get_region_link(destination).loss_ppm;
+        let loss_ppm = self.conditions.lock().packet_loss_ppm + region_loss_ppm;
         loss_ppm > 0 && (0..packet_count).any(|_| self.rng.lock().random_ratio(loss_ppm, 1_000_000))
     }
 

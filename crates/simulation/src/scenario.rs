@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::cluster::studio::add_studio;
 use crate::coin::add_coin_contract;
 use crate::machine::{MESH_PORT, Machine};
-use crate::{Attack, LosingPath, VotingStyle};
+use crate::{Attack, LosingPath, Topology, VotingStyle};
 
 pub(crate) const PLAYER_COUNT: usize = 8;
 /// Any number of clocks can be this wrong. At most `f` producers' clocks are off by more.
@@ -155,12 +155,16 @@ pub struct Scenario {
     pub clock_skew_ms: i64,
     /// The bound on a packet's normal delay.
     pub network_latency_ms: u64,
+    /// The machines' regions. [`Self::cut_off_region`] schedules the loss of one.
+    pub topology: Topology,
     /// The time for which clients submit transactions. Recovery is checked after it.
     pub duration_ms: u64,
     /// Clients add transfers to the regular traffic to keep this many transactions pending.
     pub backlog_count: usize,
     /// A steady load whose latency is reported. It goes to the machines that no fault names, if any.
     pub transfers_per_second: u64,
+    /// Unless 0, calls with arguments of this size replace those transfers, so that each stands for many.
+    pub transfer_bytes: usize,
     /// The time that a healthy machine takes to execute or replay one transaction.
     pub transaction_time_us: u64,
     /// The block budget, in `arcade` transactions per second.
@@ -185,9 +189,11 @@ impl Scenario {
             permanent_failures: BTreeMap::new(),
             clock_skew_ms: 0,
             network_latency_ms: 2,
+            topology: Topology::default(),
             duration_ms,
             backlog_count: 0,
             transfers_per_second: 0,
+            transfer_bytes: 0,
             transaction_time_us: 0,
             capacity_per_second: Parameters::DEFAULT_CAPACITY,
             has_studio: false,
@@ -347,6 +353,20 @@ impl Scenario {
             machine_indexes: machine_indexes.into_iter().collect(),
             fault,
         });
+    }
+
+    /// Returns the machines in a region of [`Self::topology`].
+    pub fn list_region_machines(&self, region_index: usize) -> Vec<usize> {
+        let get_region_index = |index| self.topology.get_region_index(index, self.producer_count);
+        (0..self.get_machine_count())
+            .filter(|index| get_region_index(*index) == region_index)
+            .collect()
+    }
+
+    /// Schedules a [`Fault::Partition`] between a region and all others.
+    pub fn cut_off_region(&mut self, start_ms: u64, duration_ms: u64, region_index: usize) {
+        let machine_indexes = self.list_region_machines(region_index);
+        self.add_fault(start_ms, duration_ms, machine_indexes, Fault::Partition);
     }
 
     pub(crate) fn create_genesis(&self) -> Genesis {

@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use super::{BACKUP_INTERVAL_MS, Cluster};
 use crate::machine::{Disk, Machine};
 use crate::runtime::set_current_task;
-use crate::{DiskFault, Fault, ScheduledFault};
+use crate::{DiskFault, Fault, ScheduledFault, Topology};
 
 impl Cluster<'_> {
     pub(super) fn set_fault_active(&mut self, scheduled: &ScheduledFault, is_active: bool) {
@@ -108,20 +108,15 @@ impl Cluster<'_> {
                 }
                 Fault::Partition => self.set_partitioned(index, &others, is_active),
                 Fault::OneWayPartition => self.network.set_blocked(&[index], &others, is_active),
-                Fault::Regions {
-                    round_trips_ms: [ab, ac, bc],
-                } => {
-                    let producer_count = self.scenario.producer_count;
-                    let region_index = match index.checked_sub(producer_count) {
-                        None => 3 * index / producer_count,
-                        Some(other_index) => other_index % 3,
+                Fault::Regions { round_trips_ms } => {
+                    let topology = match is_active {
+                        true => &Topology::new(3, &round_trips_ms, 0),
+                        false => &self.scenario.topology,
                     };
-                    let round_trips_ms = [[0, ab, ac], [ab, 0, bc], [ac, bc, 0]][region_index];
-                    let delays = round_trips_ms
-                        .map(|round_trip_ms| Duration::from_millis(round_trip_ms) / 2);
                     let mut conditions = machine.conditions.lock();
-                    conditions.region_index = region_index;
-                    conditions.region_delays = if is_active { delays.into() } else { Vec::new() };
+                    conditions.region_index =
+                        topology.get_region_index(index, self.scenario.producer_count);
+                    conditions.region_links = topology.list_links(conditions.region_index);
                 }
                 _ => update_conditions(&machine, scheduled, is_active),
             }

@@ -89,7 +89,10 @@ impl<'a> Cluster<'a> {
             |_| wake_queue.dispatch_wakes()
         });
         let create_machine = |index| {
+            let region_index = (scenario.topology).get_region_index(index, scenario.producer_count);
             let conditions = Conditions {
+                region_index,
+                region_links: scenario.topology.list_links(region_index),
                 clock_offset_ms: context
                     .random_range(-scenario.clock_skew_ms..=scenario.clock_skew_ms),
                 network_latency: Duration::from_millis(scenario.network_latency_ms) / 2,
@@ -364,7 +367,10 @@ impl<'a> Cluster<'a> {
             self.context
                 .random_range(self.scenario.list_honest_machines())
         });
-        let transfer = self.generator.generate_transfer(final_slot);
+        let transfer = match self.scenario.transfer_bytes {
+            0 => self.generator.generate_transfer(final_slot),
+            byte_count => self.generator.generate_padded_call(byte_count, final_slot),
+        };
         if self.services[index].process.is_some() {
             self.submit_timed_call(index, transfer);
         }

@@ -67,7 +67,7 @@ impl DatagramSocket for SimulatedSocket {
             let arrival_time = source.transfer_bytes(&queue.machine, bytes.len(), transit_time);
             let datagrams = bytes
                 .chunks(datagram_bytes)
-                .filter(|_| !source.draw_packet_loss(1));
+                .filter(|_| !source.draw_packet_loss(&queue.machine, 1));
             let batch = (
                 self.address,
                 Vec::from_iter(datagrams).concat(),

@@ -130,7 +130,7 @@ fn transmit_bytes([source, destination]: &[Arc<Machine>; 2], bytes: IoBuf) -> (S
     let transit_time = source.draw_transit_time(destination);
     let mut arrival_time = source.transfer_bytes(destination, bytes.len(), transit_time);
     // A retransmission takes a round trip, and holds up the bytes behind it.
-    if source.draw_packet_loss(bytes.len().div_ceil(SEGMENT_BYTES)) {
+    if source.draw_packet_loss(destination, bytes.len().div_ceil(SEGMENT_BYTES)) {
         arrival_time +=
             source.draw_transit_time(destination) + destination.draw_transit_time(source);
     }

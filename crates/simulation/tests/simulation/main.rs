@@ -12,6 +12,7 @@ mod generated;
 mod long_links;
 mod lost_disks;
 mod protocol_upgrade;
+mod regions;
 mod studio;
 mod thin_links;
 

@@ -1,0 +1,24 @@
+//! Four regions, and the loss of one, in simulated time.
+
+use meterchain_simulation::{Scenario, Topology};
+
+use crate::run_checked;
+
+/// Each region has a quarter of the producers, so the quorum of nine is any three regions.
+#[test]
+fn chain_continues_while_a_region_is_cut_off_and_after_it_returns() {
+    let mut scenario = Scenario {
+        topology: Topology::create_four_regions(),
+        transfers_per_second: 40,
+        ..Scenario::new(1, 13, 20_000)
+    };
+    assert_eq!(scenario.list_region_machines(1), [4, 5, 6]);
+    scenario.cut_off_region(6_000, 8_000, 1);
+    let report = run_checked(&scenario);
+    let latencies_ms =
+        [3_000..5_000, 6_000..14_000].map(|window_ms| report.get_window_latency_ms(window_ms, 100));
+    assert!(
+        (500..1_000).contains(&latencies_ms[0]) && latencies_ms[1] < 5_000,
+        "{latencies_ms:?}"
+    );
+}
