@@ -75,10 +75,6 @@ export class Outbox {
         if (!storedCall.refusal && !(await this.#collectCall(storedCall)))
           throw new PendingTransactionError(this.#collector.createCopy(storedCall));
       refusedTransaction = await this.#takeRefusal(storedCalls);
-      for (const { transaction } of refusedTransaction ? [] : storedCalls) {
-        const signedRetry = this.#unsubmittedRetries.get(transaction.id);
-        if (signedRetry) throw new PendingTransactionError(signedRetry);
-      }
       return await sendCall({
         chainId,
         refusedTransaction,
@@ -115,6 +111,7 @@ export class Outbox {
     }
   }
 
+  /** Throws if every refused transaction has a signed retry that was not submitted, since a new key could pay twice. */
   async #takeRefusal(calls: StoredCall[]): Promise<SignedTransaction | undefined> {
     for (const call of calls) {
       const { id } = call.transaction;
@@ -131,6 +128,10 @@ export class Outbox {
       } finally {
         if (!isTaken) this.#retriedIds.delete(id);
       }
+    }
+    for (const { transaction } of calls) {
+      const signedRetry = this.#unsubmittedRetries.get(transaction.id);
+      if (signedRetry) throw new PendingTransactionError(signedRetry);
     }
     return undefined;
   }
