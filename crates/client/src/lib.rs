@@ -1,5 +1,6 @@
 //! A client for the HTTP API. [`NodeClient`] talks to one node, and [`Client`] fails over between several.
 
+mod backoff;
 mod calls;
 mod client;
 mod consistency;
@@ -10,6 +11,7 @@ mod node_url;
 mod socket;
 mod submission;
 
+pub use backoff::Backoff;
 pub use client::{ATTEMPTS_PER_URL, Client, DEFAULT_LIFETIME_SLOTS};
 pub use consistency::select_transaction_incarnation;
 pub use error::ClientError;

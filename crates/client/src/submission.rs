@@ -10,8 +10,8 @@ use meterchain_types::{MAX_LIFETIME_SLOTS, SLOT_DURATION_US, SignedTransaction};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
-use crate::client::{ATTEMPTS_PER_URL, RETRY_DELAY};
-use crate::{Client, ClientError, TransactionResult, TransactionStatus};
+use crate::client::ATTEMPTS_PER_URL;
+use crate::{ApiError, Backoff, Client, ClientError, TransactionResult, TransactionStatus};
 
 const WAIT_QUERY: &str = "wait=final&timeout_ms=4000";
 const WAIT_TIMEOUT: Duration = Duration::from_secs(8);
@@ -88,7 +88,8 @@ impl<'a, R> Submission<'a, R> {
 impl Client {
     /// Submits up to [`MAX_BATCH_SIZE`](crate::MAX_BATCH_SIZE) transactions and waits until each is
     /// final, expired or refused. After a timeout, a connection failure or an overload it sends
-    /// the same bytes to the next node, which cannot execute them twice.
+    /// the same bytes to the next node, which cannot execute them twice. It pauses after each round
+    /// of the nodes, at least for as long as overloaded ones ask.
     ///
     /// `refused` and an `Err` mean that no request of this call can become final. The status is
     /// `pending` or `unknown` if no node knew the outcome shortly after the expiry. A final result
@@ -108,11 +109,15 @@ impl Client {
             .map(|signed| Submission::new(signed, self.nodes().len()))
             .collect();
         let (mut index, mut has_response) = (self.get_selected_index(), false);
+        let (mut backoff, mut round_errors) = (Backoff::default(), Vec::new());
         loop {
             let mut undecided: Vec<_> = (submissions.iter_mut())
                 .filter(|submission| !submission.is_decided)
                 .collect();
-            let failure = self.submit_once(index, &mut undecided).await.err();
+            let failure = (self
+                .submit_once(index, &mut undecided, &mut round_errors)
+                .await)
+                .err();
             undecided.iter_mut().for_each(|open| open.record_attempt());
             has_response |= failure.is_none();
             let is_last_attempt = Instant::now() >= deadline
@@ -127,7 +132,7 @@ impl Client {
             }
             index = (index + 1) % self.nodes().len();
             if index == self.get_selected_index() {
-                sleep(RETRY_DELAY).await;
+                sleep(backoff.compute_delay(&std::mem::take(&mut round_errors))).await;
             }
         }
         self.select_index(index);
@@ -140,6 +145,7 @@ impl Client {
         &self,
         index: usize,
         submissions: &mut [&mut Submission<'_, R>],
+        errors: &mut Vec<ApiError>,
     ) -> Result<(), ClientError> {
         self.check_failover(index).await?;
         let batch: Vec<_> = submissions.iter().map(|open| open.transaction).collect();
@@ -147,11 +153,15 @@ impl Client {
         let node = self.stale_readers[index].with_timeout(WAIT_TIMEOUT);
         match node.submit_batch(&batch, WAIT_QUERY).await {
             Ok(responses) => {
+                errors.extend(responses.iter().filter_map(|result| result.error.clone()));
                 (submissions.iter_mut().zip(responses))
                     .for_each(|(submission, response)| submission.record_response(response));
                 Ok(())
             }
             Err(error) => {
+                if let ClientError::Api { error, .. } = &error {
+                    errors.push(error.clone());
+                }
                 if !error.excludes_admission() {
                     (submissions.iter_mut()).for_each(|open| open.record_unknown_outcome());
                 }

@@ -6,6 +6,7 @@ import { ApiError, MeterchainError, UnknownOutcomeError } from "./errors.js";
 import { ExhaustedNodes } from "./exhausted-nodes.js";
 import type { NodeResult, Receipt, SignedTransaction } from "./models.js";
 import type { NodeUrl } from "./node-url.js";
+import { OverloadBackoff } from "./overload-backoff.js";
 import { findIncarnation, markAsSent } from "./transaction.js";
 import { type ApiResponse, isNodeSpecific, type Transport } from "./transport.js";
 
@@ -43,6 +44,8 @@ export class Submission {
   isUnknownToNode = false;
   /** Whether the latest node has pruned the outcome, and its URL may lead to another node. */
   shouldRetryAtOnce = false;
+  /** The pause that the latest node has asked for because it is overloaded, or 0. */
+  retryAfterMs = 0;
   /** Whether this process has made no copy except that of the running attempt. */
   #isFirstAttempt: boolean;
   #lastError: MeterchainError | undefined;
@@ -77,6 +80,7 @@ export class Submission {
       const error = body instanceof ApiError ? body : new ApiError(body.error);
       const isRefusal = "status" in body && body.status === "refused" && !freshnessError;
       this.#lastError = body === error ? error : (freshnessError ?? error);
+      this.retryAfterMs = Number(error.details.retry_after_ms ?? 0);
       if (isRefusal) this.#options.onRefusal?.(error);
       if (error.code === "history_unavailable") this.#recordPrunedNode(transport, node, error);
       const coversAllCopies = (isRefusal && isSingleCopy) || INVALID_BYTES_CODES.includes(error.code);
@@ -120,6 +124,7 @@ export class Submission {
 
   #endAttempt(): void {
     this.#isFirstAttempt = this.isUnknownToNode = this.shouldRetryAtOnce = false;
+    this.retryAfterMs = 0;
   }
 
   #recordPrunedNode(transport: Transport, node: NodeUrl, cause: ApiError): void {
@@ -167,8 +172,15 @@ export async function submitUntilDecided(
   const deadline = performance.now() + timeoutMs;
   const [first] = submissions;
   // A batch is one HTTP request, which a node accepts or refuses as a whole.
-  if (first && submissions.length === 1) await submitOverSocket(transport, first, deadline);
+  const usesSocket = first !== undefined && submissions.length === 1;
+  const wasSent = usesSocket && (await submitOverSocket(transport, first, deadline));
   let undecided = submissions.filter((submission) => !submission.result);
+  const backoff = new OverloadBackoff();
+  const waitIfOverloaded = () => {
+    const retryAfterMs = Math.min(...undecided.map((submission) => submission.retryAfterMs));
+    return backoff.waitAfterAttempt(retryAfterMs, transport.listNodes().length, deadline);
+  };
+  if (wasSent && undecided.length > 0) await waitIfOverloaded();
   for (let attemptCount = 1; undecided.length > 0; attemptCount++) {
     const node = transport.getCurrentNode();
     const waitMs = Math.ceil(
@@ -181,6 +193,7 @@ export async function submitUntilDecided(
     transport.skipNode(node);
     if (performance.now() >= deadline) break;
     if (undecided.every((submission) => submission.shouldRetryAtOnce)) continue;
+    if (await waitIfOverloaded()) continue;
     if (performance.now() - startTime < waitMs / 2) await transport.waitBeforeRetry(attemptCount);
   }
   await waitForOlderReads(transport, submissions);
@@ -193,24 +206,24 @@ async function waitForOlderReads(transport: Transport, submissions: readonly Sub
 
 /**
  * Sends `submission` on the WebSocket, and on each new one after a failure. If a working node leaves it
- * undecided, the connection stays, and the caller sends copies to the other nodes over HTTP.
+ * undecided, the connection stays, and the caller sends copies to the other nodes over HTTP. Returns whether a working node had it.
  */
 async function submitOverSocket(
   transport: Transport,
   submission: Submission,
   deadline: number,
-): Promise<void> {
+): Promise<boolean> {
   const { id, transaction } = submission.transaction;
   let bytes;
   try {
     bytes = base64.decode(transaction);
   } catch {
     // The HTTP API describes the error.
-    return;
+    return false;
   }
   while (performance.now() < deadline) {
     const socket = await transport.sockets.getSocket();
-    if (!socket) return;
+    if (!socket) return false;
     const waitMs = Math.min(MAX_WAIT_MS, deadline - performance.now());
     try {
       const body = await socket.submitTransaction(id, bytes, transport.getMinimumHeight(), waitMs);
@@ -218,12 +231,13 @@ async function submitOverSocket(
       const response = { body, freshness: undefined, freshnessError: undefined };
       submission.recordResponse(transport, socket.node, response, true);
       if (!submission.result) transport.skipNode(socket.node);
-      return;
+      return true;
     } catch (error) {
       if (!(error instanceof MeterchainError)) throw error;
       submission.recordError(error);
     }
   }
+  return false;
 }
 
 /** Asks the current node for the outcome of `submission` without sending it, and waits up to `waitMs` for one. */

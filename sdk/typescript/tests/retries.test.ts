@@ -104,17 +104,20 @@ test("a retry that the wallet declines to sign leaves the key to the next one", 
   expect(countIdentities(node)).toBe(1);
 });
 
-test("a signed retry that has not been submitted stops an identical call", async () => {
-  const { node, acceptSubmissions } = createNode();
-  const { client, heal } = await connectPlayer([node]);
-  await getOutcome(client.sendAction(PLAYER, heal));
-  acceptSubmissions();
-  const transaction = await client.signAction(PLAYER, heal);
-  const outcome = await getOutcome(client.sendAction(PLAYER, heal));
-  expect(outcome).toMatchObject({ code: "transaction_pending", transaction });
-  expect(await getOutcome(client.submitTransaction(transaction))).toEqual(EXECUTED.receipt);
-  expect(countIdentities(node)).toBe(1);
-});
+test.each(["sendAction", "signAction"] as const)(
+  "a signed retry that has not been submitted stops an identical %s",
+  async (method) => {
+    const { node, acceptSubmissions } = createNode();
+    const { client, heal } = await connectPlayer([node]);
+    await getOutcome(client.sendAction(PLAYER, heal));
+    acceptSubmissions();
+    const transaction = await client.signAction(PLAYER, heal);
+    const outcome = await getOutcome(client[method](PLAYER, heal));
+    expect(outcome).toMatchObject({ code: "transaction_pending", transaction });
+    expect(await getOutcome(client.submitTransaction(transaction))).toEqual(EXECUTED.receipt);
+    expect(countIdentities(node)).toBe(1);
+  },
+);
 
 test.each(["sendAction", "signAction"] as const)(
   "after a discarded signed retry, %s learns that another copy has run",
@@ -198,4 +201,18 @@ test("a refusal of the expiry is not reported before that, because a retry would
     result: { status: "refused", ...createError("expiry_too_far") },
   });
   expect(await getOutcome((await connectTab(node)).sendAction())).toMatchObject({ code: "unknown_outcome" });
+});
+
+test("an overloaded node gets the pause that it asks for, and then twice that", async () => {
+  const node = new ScriptedNode({ protocolVersion: 5 });
+  const error = { code: "mempool_full", message: "", retryable: true, details: { retry_after_ms: 1_500 } };
+  const times: number[] = [];
+  node.onSubmission = () => {
+    node.result = times.push(performance.now()) < 5 ? { status: "refused", error } : EXECUTED;
+  };
+  expect(await getOutcome((await connectTab(node)).sendAction())).toEqual(EXECUTED.receipt);
+  for (const [index, minDelayMs] of [1_500, 3_000, 5_000, 5_000].entries()) {
+    expect(times[index + 1]! - times[index]!).toBeGreaterThanOrEqual(minDelayMs);
+    expect(times[index + 1]! - times[index]!).toBeLessThan(1.6 * minDelayMs);
+  }
 });

@@ -134,3 +134,14 @@ async fn refusal_after_a_recovery_decides_an_admitted_transaction() {
         );
     }
 }
+
+#[tokio::test]
+async fn overloaded_node_gets_the_pause_that_it_asks_for() {
+    let mut error = create_error("mempool_full", true);
+    error["details"] = json!({ "retry_after_ms": 400 });
+    let refused = json!({ "status": "refused", "error": error });
+    let start_time = std::time::Instant::now();
+    let status = submit_with_results(&[&refused, &refused, &json!({ "status": "final" })]).await;
+    assert_eq!(status, TransactionStatus::Final);
+    assert!(start_time.elapsed().as_millis() >= 400 + 800);
+}
