@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use meterchain_abi::Abi;
 use meterchain_client::{Client, Simulation};
-use meterchain_crypto::{SecretKey, derive_devnet_key, sign_transaction};
+use meterchain_crypto::{SecretKey, sign_transaction};
 use meterchain_types::{
     Hash, Name, SLOT_DURATION_US, SignedTransaction, Transaction, TransactionOptions,
 };
@@ -15,9 +15,11 @@ use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
+use rayon::prelude::*;
 use serde_json::{Value, json};
 use tracing::warn;
 
+use crate::devnet_signer::DevnetSigner;
 use crate::resumed_branch::BranchTracker;
 use crate::workload::{ActionTemplate, Argument, Workload};
 
@@ -29,6 +31,8 @@ pub(crate) struct ScheduledTransaction {
     pub transaction: SignedTransaction,
     pub due_time: Duration,
     pub group: Option<Name>,
+    /// The latest answer, if it is a refusal and no node can hold a copy.
+    pub refusal_code: Option<String>,
 }
 
 /// The expiry slots and salts of one run.
@@ -98,10 +102,10 @@ pub(crate) struct Generator {
     actions: Vec<ActionTemplate>,
     abis: BTreeMap<Name, Abi>,
     action_distribution: WeightedIndex<f64>,
-    accounts: Vec<(Name, OnceLock<Box<SecretKey>>)>,
+    accounts: Vec<(Name, OnceLock<Box<DevnetSigner>>)>,
     account_distribution: Zipf<f64>,
-    /// The secret seeds of the accounts that do not have devnet keys.
-    key_seeds: BTreeMap<Name, [u8; 32]>,
+    /// The keys of the accounts that do not have devnet keys.
+    private_keys: BTreeMap<Name, SecretKey>,
     seed: u64,
 }
 
@@ -129,7 +133,9 @@ impl Generator {
                 .map(|name| (*name, OnceLock::new()))
                 .collect(),
             account_distribution: Zipf::new(accounts.len() as f64, workload.zipf_exponent)?,
-            key_seeds,
+            private_keys: (key_seeds.into_par_iter())
+                .map(|(name, seed)| (name, SecretKey::from_seed(seed)))
+                .collect(),
             seed: SmallRng::seed_from_u64(seed).random(),
         };
         for template in &generator.actions {
@@ -178,6 +184,14 @@ impl Generator {
         Ok(())
     }
 
+    /// Derives the keys of those of the `count` busiest accounts that are in `share`, which takes
+    /// ten times as long as a signature.
+    pub fn derive_keys(&self, share: AccountShare, count: usize) {
+        (self.accounts.par_iter().enumerate().take(count))
+            .filter(|(index, _)| share.contains(*index))
+            .for_each(|(_, account)| _ = get_signer(account));
+    }
+
     /// Returns transaction `index`, whose sender, action and arguments depend only on the seed and
     /// `index`, or `None` if its sender is outside `share`.
     pub fn create_transaction(
@@ -196,7 +210,7 @@ impl Generator {
             }
             None => self.sample_account_index(&mut rng),
         };
-        let (sender, key) = share
+        let account @ (sender, _) = share
             .contains(sender_index)
             .then(|| &self.accounts[sender_index])?;
         let args = template.args.iter().map(|(name, argument)| {
@@ -224,16 +238,15 @@ impl Generator {
             salt: run.first_salt.wrapping_add(index),
             options,
         };
-        let key = key.get_or_init(|| {
-            Box::new(match self.key_seeds.get(sender) {
-                Some(seed) => SecretKey::from_seed(*seed),
-                None => derive_devnet_key(sender.as_str()),
-            })
-        });
+        let transaction = match self.private_keys.get(sender) {
+            Some(key) => sign_transaction(&run.chain_id, body, &[key]),
+            None => get_signer(account).sign_transaction(&run.chain_id, body),
+        };
         Some(ScheduledTransaction {
-            transaction: sign_transaction(&run.chain_id, body, &[key]),
+            transaction,
             due_time,
             group: template.group,
+            refusal_code: None,
         })
     }
 
@@ -263,6 +276,10 @@ impl Generator {
         encoded.resize(encoded.len() + template.padding_bytes, 0);
         Ok(encoded)
     }
+}
+
+fn get_signer((name, signer): &(Name, OnceLock<Box<DevnetSigner>>)) -> &DevnetSigner {
+    signer.get_or_init(|| Box::new(DevnetSigner::new(*name)))
 }
 
 #[cfg(test)]

@@ -2,6 +2,7 @@
 //! each transaction's scheduled time until its receipt arrives.
 
 mod chain_check;
+mod devnet_signer;
 mod feeds;
 mod flood;
 mod generator;

@@ -309,7 +309,7 @@ mod tests {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let node = NodeClient::new(&listener.local_addr().unwrap().to_string()).unwrap();
         tokio::spawn(axum::serve(listener, router).into_future());
-        let (targets, _probes) = Targets::start(&[node], Protocol::Http1);
+        let (targets, _probes) = Targets::start(&[node], &[], Protocol::Http1);
         let config = PlayerConfig {
             connection_count: 1,
             has_feeds: false,

@@ -75,6 +75,14 @@ impl Recorder {
         }
     }
 
+    /// Records a transaction that has expired, or for which the run has stopped waiting.
+    pub fn record_undecided(&mut self, scheduled: &ScheduledTransaction) {
+        match &scheduled.refusal_code {
+            Some(code) => self.record_refused(code, 1),
+            None => self.counts.lost_count += 1,
+        }
+    }
+
     pub fn record_refused(&mut self, code: &str, count: u64) {
         self.counts.refused_count += count;
         *self.counts.error_counts.entry(code.to_owned()).or_default() += count;
@@ -101,14 +109,16 @@ impl Recorder {
     }
 
     pub fn compute_latency(&self) -> Percentiles {
-        Percentiles::compute(
-            self.seconds
-                .iter()
-                .flat_map(|second| &second.latencies_us)
-                .copied()
-                .collect(),
-            self.counts.offered_count,
-        )
+        Percentiles::compute(self.list_latencies_us(), self.counts.offered_count)
+    }
+
+    /// Leaves out the refused and lost transactions.
+    pub fn compute_final_latency(&self) -> Percentiles {
+        Percentiles::compute(self.list_latencies_us(), self.counts.get_final_count())
+    }
+
+    fn list_latencies_us(&self) -> Vec<u32> {
+        Vec::from_iter((self.seconds.iter()).flat_map(|second| second.latencies_us.iter().copied()))
     }
 
     pub fn compute_series(&self) -> Vec<SecondReport> {

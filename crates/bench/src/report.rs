@@ -17,11 +17,13 @@ pub struct Report {
     pub(crate) counts: Counts,
     pub(crate) final_per_second: f64,
     pub(crate) latency_ms: Percentiles,
+    pub(crate) final_latency_ms: Percentiles,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) groups: BTreeMap<Name, SampleReport>,
     #[serde(flatten)]
     pub(crate) chain: ChainSummary,
     pub(crate) max_send_delay_ms: f64,
+    pub(crate) is_generator_limited: bool,
     pub(crate) bills: BTreeMap<String, ActionBills>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) flood: Option<FloodReport>,
@@ -192,6 +194,9 @@ impl fmt::Display for Report {
             writeln!(formatter, "errors       {}", format_counts(error_counts))?;
         }
         writeln!(formatter, "latency      {}", self.latency_ms)?;
+        if self.get_unfinalized_count() > 0 {
+            writeln!(formatter, "final ones   {}", self.final_latency_ms)?;
+        }
         for (name, group) in &self.groups {
             writeln!(
                 formatter,

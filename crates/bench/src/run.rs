@@ -24,6 +24,8 @@ use crate::{AccountShare, FloodConfig, PlayerConfig, Report, Workload};
 
 /// The time for the first signatures and health probes.
 const START_DELAY: Duration = Duration::from_micros(SLOT_DURATION_US);
+/// A longer delay behind the schedule changes the measured latency noticeably.
+const MAX_SEND_DELAY: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The settings of a run.
@@ -32,6 +34,8 @@ pub struct BenchConfig {
     pub chain_id: Hash,
     /// The nodes that receive the load, round-robin.
     pub targets: Vec<NodeClient>,
+    /// The nodes that receive it while none of `targets` is healthy.
+    pub fallback_targets: Vec<NodeClient>,
     /// The HTTP version of the submissions.
     pub protocol: Protocol,
     /// The WebSockets that replace HTTP requests.
@@ -59,6 +63,7 @@ pub struct BenchConfig {
     /// The time from a transaction's due time to its expiry.
     pub lifetime: Duration,
     /// How long a client waits for an answer before it sends the same bytes to the next node.
+    /// It doubles with each repetition. With it, clients also repeat what an overloaded node refuses.
     pub resend_timeout: Option<Duration>,
     /// Bad traffic, which is counted apart.
     pub flood: Option<FloodConfig>,
@@ -92,7 +97,9 @@ pub async fn run_bench(
         config.key_seeds,
         config.seed,
     )?;
-    let (targets, probes) = Targets::start(&config.targets, config.protocol);
+    generator.derive_keys(share, (rate * duration.as_secs_f64()) as usize);
+    let (targets, probes) =
+        Targets::start(&config.targets, &config.fallback_targets, config.protocol);
     let flood = match &config.flood {
         Some(flood) => Some((
             flood.rate,
@@ -199,6 +206,12 @@ pub async fn run_bench(
         (never, ()) = futures::future::join(log_progress(&submitter), handle_interruption) => match never {},
     };
     drop(probes);
+    let is_generator_limited = max_send_delay > MAX_SEND_DELAY;
+    if is_generator_limited {
+        warn!(
+            "bench fell {max_send_delay:.0?} behind its schedule, which counts as latency; give it more cores, or divide the load with --share"
+        );
+    }
 
     let chain = ChainSummary::collect(client, first_height).await;
     let recorder = submitter.recorder.lock();
@@ -206,8 +219,10 @@ pub async fn run_bench(
         counts: recorder.counts.clone(),
         final_per_second: recorder.compute_final_rate(offered_duration),
         latency_ms: recorder.compute_latency(),
+        final_latency_ms: recorder.compute_final_latency(),
         groups: recorder.summarize_groups(),
         max_send_delay_ms: max_send_delay.as_micros() as f64 / 1_000.0,
+        is_generator_limited,
         bills: recorder.compute_bills(&chain.headers),
         flood: config.flood.map(|_| flood_submitter.report.lock().clone()),
         feed: (submitter.players.as_ref()).and_then(Players::summarize_feeds),

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::OptionFuture;
 use meterchain_client::{
-    ApiError, ClientError, ReceiptSummary, TransactionResult, TransactionStatus,
+    ApiError, Backoff, ClientError, ReceiptSummary, TransactionResult, TransactionStatus,
 };
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -15,7 +15,6 @@ use crate::players::Players;
 use crate::recorder::Recorder;
 use crate::targets::{Rotation, Targets};
 
-const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Covers the finalization of a block in the expiry slot.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(3);
 
@@ -48,22 +47,24 @@ impl Submitter {
         self.abort
             .run_until_cancelled(tokio::time::timeout_at(deadline.into(), send_until_decided))
             .await;
-        self.recorder.lock().counts.lost_count += batch.len() as u64;
+        for scheduled in &batch {
+            self.recorder.lock().record_undecided(scheduled);
+        }
     }
 
     /// Removes the only transaction from `batch` when it records its result.
     async fn send_on_socket(&self, players: &Players, batch: &mut Vec<ScheduledTransaction>) {
-        let mut may_be_pending = false;
+        let (mut may_be_pending, mut backoff) = (false, Backoff::default());
         loop {
             match players.submit_transaction(&batch[0].transaction).await {
                 Some(result) => {
-                    self.record_results(batch, vec![result], may_be_pending);
+                    let errors = self.record_results(batch, vec![result], may_be_pending);
                     if batch.is_empty() {
                         return;
                     }
-                    tokio::time::sleep(RETRY_DELAY).await;
+                    tokio::time::sleep(backoff.compute_delay(&errors)).await;
                 }
-                None => may_be_pending = true,
+                None => (may_be_pending, batch[0].refusal_code) = (true, None),
             }
             self.recorder.lock().counts.resent_count += 1;
         }
@@ -71,7 +72,8 @@ impl Submitter {
 
     /// Removes each transaction from `batch` when it records its result.
     async fn send_requests(&self, batch: &mut Vec<ScheduledTransaction>) {
-        let mut may_be_pending = false;
+        let (mut may_be_pending, mut backoff) = (false, Backoff::default());
+        let mut resend_timeout = self.resend_timeout;
         loop {
             let target = self.targets.wait_for_healthy(&self.rotation).await;
             let connection = target.acquire_connection();
@@ -83,23 +85,30 @@ impl Submitter {
                 biased;
                 response = connection.submit_batch(&transactions, "wait=final&receipts=brief") => Some(response),
                 () = self.targets.wait_for_failover(target) => None,
-                Some(()) = OptionFuture::from(self.resend_timeout.map(tokio::time::sleep)) => {
+                Some(()) = OptionFuture::from(resend_timeout.map(tokio::time::sleep)) => {
                     self.recorder.lock().counts.resent_count += batch.len() as u64;
                     may_be_pending = true;
+                    resend_timeout = resend_timeout.map(|timeout| 2 * timeout);
                     continue;
                 }
             };
+            let mut errors = Vec::new();
             match response {
                 Some(Ok(results)) => {
                     if (results.iter().flat_map(|result| &result.error)).any(is_not_ready) {
                         target.set_healthy(false);
                     }
-                    self.record_results(batch, results, may_be_pending);
+                    errors = self.record_results(batch, results, may_be_pending);
                 }
                 Some(Err(ClientError::Api { status, error })) if status != 500 => {
                     if is_not_ready(&error) {
                         target.set_healthy(false);
-                    } else if !should_resend(&error, may_be_pending) {
+                    } else if self.should_resend(&error, may_be_pending) {
+                        for scheduled in batch.iter_mut() {
+                            scheduled.refusal_code = (!may_be_pending).then(|| error.code.clone());
+                        }
+                        errors.push(error);
+                    } else {
                         self.recorder
                             .lock()
                             .record_refused(&error.code, std::mem::take(batch).len() as u64);
@@ -113,22 +122,24 @@ impl Submitter {
             if batch.is_empty() {
                 return;
             }
-            self.recorder.lock().counts.resent_count += batch.len() as u64;
             if target.is_healthy() {
-                tokio::time::sleep(RETRY_DELAY).await;
+                tokio::time::sleep(backoff.compute_delay(&errors)).await;
             }
+            self.recorder.lock().counts.resent_count += batch.len() as u64;
         }
     }
 
+    /// Returns the errors of the transactions that stay in `batch`.
     fn record_results(
         &self,
         batch: &mut Vec<ScheduledTransaction>,
         results: Vec<TransactionResult<ReceiptSummary>>,
         may_be_pending: bool,
-    ) {
+    ) -> Vec<ApiError> {
+        let mut errors = Vec::new();
         let received_time = self.start.elapsed();
         let mut recorder = self.recorder.lock();
-        for (scheduled, result) in std::mem::take(batch).into_iter().zip(results) {
+        for (mut scheduled, result) in std::mem::take(batch).into_iter().zip(results) {
             match result {
                 TransactionResult {
                     status: TransactionStatus::Final,
@@ -141,22 +152,30 @@ impl Submitter {
                 TransactionResult {
                     status: TransactionStatus::Expired,
                     ..
-                } => recorder.counts.lost_count += 1,
+                } => recorder.record_undecided(&scheduled),
                 TransactionResult {
                     error: Some(error), ..
-                } if !should_resend(&error, may_be_pending) => {
+                } if !self.should_resend(&error, may_be_pending) => {
                     recorder.record_refused(&error.code, 1)
                 }
-                _ => batch.push(scheduled),
+                result => {
+                    scheduled.refusal_code = (result.error.as_ref())
+                        .filter(|_| !may_be_pending && result.status == TransactionStatus::Refused)
+                        .map(|error| error.code.clone());
+                    errors.extend(result.error);
+                    batch.push(scheduled);
+                }
             }
         }
+        errors
     }
-}
 
-/// A refusal is the transaction's result, unless the node is not ready or an earlier node can
-/// still make the transaction final.
-fn should_resend(error: &ApiError, may_be_pending: bool) -> bool {
-    is_not_ready(error) || may_be_pending && error.is_local_refusal()
+    /// A refusal is the transaction's result, unless the node is not ready, an earlier node can
+    /// still make the transaction final, or the clients are to resend.
+    fn should_resend(&self, error: &ApiError, may_be_pending: bool) -> bool {
+        is_not_ready(error)
+            || (may_be_pending || self.resend_timeout.is_some()) && error.is_local_refusal()
+    }
 }
 
 fn is_not_ready(error: &ApiError) -> bool {

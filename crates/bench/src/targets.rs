@@ -1,7 +1,7 @@
 //! The nodes that receive load, with their health and connections.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use meterchain_client::{ClientError, NodeClient, Protocol, Socket};
@@ -18,7 +18,7 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// Limits the probes of all nodes to 500 a second.
 const PROBE_INTERVAL_PER_NODE: Duration = Duration::from_millis(2);
 /// A node that finalizes nothing for this long while another node is ahead counts as hung.
-const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+const STALL_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// Half of the streams that a node allows on one HTTP/2 connection.
 const MAX_REQUESTS_PER_CONNECTION: usize = 512;
 /// Longer than any lifetime, because the caller applies the deadline.
@@ -30,6 +30,7 @@ pub(crate) struct Target {
     /// Each request in progress holds a reference to its connection.
     connections: Mutex<Vec<Arc<NodeClient>>>,
     is_healthy: watch::Sender<bool>,
+    was_probed: AtomicBool,
 }
 
 impl Target {
@@ -67,7 +68,9 @@ impl Target {
 }
 
 pub(crate) struct Targets {
+    /// The first `preferred_count` take the load while one of them is healthy.
     targets: Vec<Target>,
+    preferred_count: usize,
     pub branches: Arc<BranchTracker>,
     highest_height: AtomicU64,
     recovery: Notify,
@@ -77,35 +80,50 @@ pub(crate) struct Targets {
 #[derive(Default)]
 pub(crate) struct Rotation(AtomicUsize);
 
+impl Rotation {
+    fn find_healthy<'a>(&self, targets: &'a [Target]) -> Option<&'a Target> {
+        let candidates = (0..targets.len())
+            .map(|_| &targets[self.0.fetch_add(1, Ordering::Relaxed) % targets.len()]);
+        // Concurrent callers advance the rotation too, so it can skip a target.
+        candidates.chain(targets).find(|target| target.is_healthy())
+    }
+}
+
 impl Targets {
-    /// Probes `nodes` until the returned tasks are dropped.
-    pub fn start(nodes: &[NodeClient], protocol: Protocol) -> (Arc<Self>, JoinSet<()>) {
+    /// Probes the nodes until the returned tasks are dropped.
+    pub fn start(
+        nodes: &[NodeClient],
+        fallback_nodes: &[NodeClient],
+        protocol: Protocol,
+    ) -> (Arc<Self>, JoinSet<()>) {
         let create_target = |node: &NodeClient| Target {
             node: node.with_timeout(PROBE_TIMEOUT),
             protocol,
             connections: Mutex::default(),
             is_healthy: watch::Sender::new(false),
+            was_probed: AtomicBool::new(false),
         };
         let targets = Arc::new(Self {
-            targets: nodes.iter().map(create_target).collect(),
+            targets: Vec::from_iter(nodes.iter().chain(fallback_nodes).map(create_target)),
+            preferred_count: nodes.len(),
             branches: Arc::default(),
             highest_height: AtomicU64::new(0),
             recovery: Notify::new(),
         });
-        let probes = (0..nodes.len())
+        let probes = (0..targets.targets.len())
             .map(|index| targets.clone().probe_node(index))
             .collect();
         (targets, probes)
     }
 
     pub fn find_healthy(&self, rotation: &Rotation) -> Option<&Target> {
-        let mut candidates = (0..self.targets.len()).map(|_| {
-            &self.targets[rotation.0.fetch_add(1, Ordering::Relaxed) % self.targets.len()]
-        });
-        // Concurrent callers advance the rotation too, so it can skip a target.
-        candidates
-            .find(|target| target.is_healthy())
-            .or_else(|| self.targets.iter().find(|target| target.is_healthy()))
+        let (preferred, fallback) = self.targets.split_at(self.preferred_count);
+        // A distant fallback must not win merely because its first probe was answered sooner.
+        let may_fall_back = preferred
+            .iter()
+            .all(|target| target.was_probed.load(Ordering::Relaxed));
+        (rotation.find_healthy(preferred))
+            .or_else(|| may_fall_back.then(|| rotation.find_healthy(fallback))?)
     }
 
     pub async fn wait_for_healthy(&self, rotation: &Rotation) -> &Target {
@@ -155,7 +173,8 @@ impl Targets {
                 }
                 status.ready && progressed_at.elapsed() < STALL_TIMEOUT
             });
-            if target.set_healthy(is_healthy) && is_healthy {
+            let has_changed = target.set_healthy(is_healthy);
+            if !target.was_probed.swap(true, Ordering::Relaxed) || has_changed && is_healthy {
                 self.recovery.notify_waiters();
             }
             // The jitter keeps the probes of many nodes from coinciding.

@@ -48,9 +48,12 @@ pub struct TrafficOptions {
     /// Determines the senders, actions and arguments
     #[arg(long, value_name = "N", default_value_t = 0)]
     seed: u64,
-    /// The nodes that receive the load: names, URLs, `producers` or `followers` [default: all nodes]
+    /// The nodes that receive the load: URLs, names, regions or roles, such as `east.followers` [default: all nodes]
     #[arg(long, value_name = "NODE", num_args = 1.., value_delimiter = ',')]
     targets: Vec<String>,
+    /// The nodes that receive it while none of the targets is healthy
+    #[arg(long, value_name = "NODE", num_args = 1.., value_delimiter = ',', requires = "targets")]
+    fallback_targets: Vec<String>,
     /// Sends only from the first N accounts [default: all players]
     #[arg(long, value_name = "N")]
     accounts: Option<usize>,
@@ -79,7 +82,8 @@ pub struct TrafficOptions {
     /// The time from a transaction's scheduled send to its expiry
     #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = value_parser!(u64).range(1..=290))]
     lifetime: u64,
-    /// Sends the same bytes to the next node when a request has had no answer for this long
+    /// Sends the same bytes to the next node when a request has had no answer for this long, then for
+    /// twice as long, and repeats what an overloaded node refuses
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     resend_after: Option<Duration>,
     /// Submits over HTTP/1.1, with a connection per open request, instead of HTTP/2
@@ -187,6 +191,10 @@ impl TrafficOptions {
             lifetime: Duration::from_secs(self.lifetime),
             resend_timeout: self.resend_after,
             targets,
+            fallback_targets: match self.fallback_targets.is_empty() {
+                true => Vec::new(),
+                false => network.resolve_nodes(&self.fallback_targets)?,
+            },
             accounts,
             workload,
             abis,
