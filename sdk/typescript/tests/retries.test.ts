@@ -212,7 +212,8 @@ test("an overloaded node gets the pause that it asks for, and then twice that", 
   };
   expect(await getOutcome((await connectTab(node)).sendAction())).toEqual(EXECUTED.receipt);
   for (const [index, minDelayMs] of [1_500, 3_000, 5_000, 5_000].entries()) {
-    expect(times[index + 1]! - times[index]!).toBeGreaterThanOrEqual(minDelayMs);
-    expect(times[index + 1]! - times[index]!).toBeLessThan(1.6 * minDelayMs);
+    const delayMs = Number(times[index + 1]) - Number(times[index]);
+    expect(delayMs).toBeGreaterThanOrEqual(minDelayMs);
+    expect(delayMs).toBeLessThan(1.6 * minDelayMs);
   }
 });
