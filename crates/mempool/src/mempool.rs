@@ -300,6 +300,11 @@ impl Mempool {
         self.pool.read().entries.get_totals()
     }
 
+    /// Returns the most transactions that can be pending.
+    pub fn get_max_transaction_count(&self) -> usize {
+        self.pool.read().config.max_transactions
+    }
+
     /// Returns whether senders are limited to a share of the free space.
     pub fn is_nearly_full(&self) -> bool {
         let pool = self.pool.read();
