@@ -12,7 +12,7 @@ Up to four devnets shared four cores, and the machine's load average was 16 to 4
 |---|---|---|
 | Cheap calls prove an action, and proven actions were exempt from the chain's debt | 80 contracts made 73 stalls, and stopped finality for 77% of 287 s | Fixed: they follow it above 4 s |
 | A group that stalls every few seconds held back the long draws of all contracts | 7 of 7 long `arcade` battles expired | [Fixed](../bugs/fixed/draws/stalls-starve-long-draws.md) for contracts such as `arcade`, by the reviewer |
-| A deep key takes a dozen reads, and the draw limit assumes one | 7,592 reads for 4.1 million fuel, and a gap of 7.8 s | **[Open](../bugs/open/deep-keys-prolong-a-draw.md).** By extrapolation it can reach the view's timeout, which would cancel a draw |
+| A deep key takes a dozen reads, and the draw limit assumes one | 7,592 reads for 4.1 million fuel, and a gap of 7.8 s | [Fixed later](../bugs/fixed/draws/deep-keys-prolong-a-draw.md). By extrapolation it could reach the view's timeout, which would cancel a draw |
 | A leader of 0.4.0 with a hung disk, among three voters of 0.5.0 | 20.8 s, against 1.0 s among voters of 0.4.0 | Fixed: 1.5 s |
 | A leader whose ledger thread stops within its turn | 20.3 s, against 0.7 s in 0.4.0 | **Remains, as a stated cost of the rule.** A progress counter at each step and checkpoint could end such a view without regard to its outcome |
 

@@ -45,6 +45,17 @@ pub(crate) struct BlockState<'a> {
 }
 
 impl BlockState<'_> {
+    /// Returns the path of the key `id` in the parent's tree. It ends with the key, unless it
+    /// `reaches_leaf`; see [`Rules::charges_paths_to_leaves`](meterchain_types::Rules).
+    pub fn get_path(&self, id: KeyId, reaches_leaf: bool) -> Result<KeyPath, LocalFault> {
+        match self.writes.map.get_parent_path(id) {
+            path if path.is_truncated && reaches_leaf => {
+                self.find_leaf_path(self.writes.map.get_key(id))
+            }
+            path => Ok(path),
+        }
+    }
+
     /// Counts the inner nodes of the parent's tree that are on the path of the key `id`, but neither
     /// among its first `free_count` nor on the path of `previous`.
     pub fn count_new_nodes(
@@ -52,14 +63,17 @@ impl BlockState<'_> {
         id: KeyId,
         previous: Option<KeyId>,
         free_count: u64,
+        reaches_leaf: bool,
     ) -> Result<u64, LocalFault> {
-        let map = &self.writes.map;
-        let depth = u64::from(map.get_parent_path(id).depth);
-        let shared_count = match previous.filter(|_| depth > free_count) {
-            Some(previous) => self.count_shared_nodes([previous, id].map(|id| map.get_key(id)))?,
+        let depth = self.get_path(id, reaches_leaf)?.depth;
+        let shared_count = match previous.filter(|_| u64::from(depth) > free_count) {
+            Some(previous) => self.count_shared_nodes(
+                [previous, id].map(|id| self.writes.map.get_key(id)),
+                depth.min(self.get_path(previous, reaches_leaf)?.depth),
+            )?,
             None => 0,
         };
-        Ok(depth.saturating_sub(free_count.max(shared_count.into())))
+        Ok(u64::from(depth).saturating_sub(free_count.max(shared_count.into())))
     }
 }
 
@@ -78,8 +92,24 @@ impl StateReader for BlockState<'_> {
         Ok((self.get(key)?, self.parent.get_with_path(key)?.1))
     }
 
-    fn count_shared_nodes(&self, keys: [&[u8]; 2]) -> Result<u16, LocalFault> {
-        self.parent.count_shared_nodes(keys)
+    fn find_leaf_path(&self, key: &[u8]) -> Result<KeyPath, LocalFault> {
+        self.parent.find_leaf_path(key)
+    }
+
+    fn count_shared_nodes(&self, keys: [&[u8]; 2], max_count: u16) -> Result<u16, LocalFault> {
+        self.parent.count_shared_nodes(keys, max_count)
+    }
+
+    /// Each row takes its own search anyway, so one is returned.
+    fn scan_until(
+        &self,
+        order: ScanOrder,
+        prefix: &[u8],
+        cursor: Option<&[u8]>,
+        limit: usize,
+        _: &dyn Fn(&[u8]) -> bool,
+    ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
+        self.scan_in_order(order, prefix, cursor, limit.min(1))
     }
 
     fn scan_in_order(

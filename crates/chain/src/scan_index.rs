@@ -148,6 +148,7 @@ impl ScanIndex {
         cursor: &[u8],
     ) -> Result<Option<Bytes>, LocalFault> {
         let ranges = &mut self.written_ranges[usize::from(order == ScanOrder::Descending)];
+        let is_kept = |key: &[u8]| !is_written(key) || self.present_keys.contains(key);
         let mut start = OrderedKey(order, Bytes::copy_from_slice(cursor));
         let mut end = start.clone();
         let (mut batch, mut batch_length) = (Vec::new().into_iter(), 1_usize);
@@ -159,7 +160,9 @@ impl ScanIndex {
                 }
                 _ => {
                     if batch.len() == 0 {
-                        let rows = base.scan_in_order(order, prefix, Some(&end.1), batch_length)?;
+                        // A key beyond the result could be at the end of a long path on the disk.
+                        let rows =
+                            base.scan_until(order, prefix, Some(&end.1), batch_length, &is_kept)?;
                         batch = rows.into_iter();
                         batch_length = batch_length.saturating_mul(2).min(MAX_BATCH_LENGTH);
                     }
@@ -169,7 +172,7 @@ impl ScanIndex {
                     }
                 }
             }
-            if !is_written(&end.1) || self.present_keys.contains(&end.1) {
+            if is_kept(&end.1) {
                 break end.1.starts_with(prefix).then(|| end.1.clone());
             }
         };

@@ -6,8 +6,8 @@ use meterchain_platform::{prefetch_address, prefetch_value};
 
 use crate::{
     KeyPath, State,
-    key_bits::is_bit_set,
-    node::{Bucket, Entry, Node},
+    key_bits::{get_end_bit_index, is_bit_set},
+    node::{Entry, Node},
     pager::Page,
     tree::Tree,
 };
@@ -27,11 +27,11 @@ impl State {
             root,
             keys,
             |page| page.get_resident_node(),
-            |cursor, bucket| {
+            |cursor, end| {
                 visit(
                     cursor.index,
-                    bucket.find_value(keys[cursor.index]),
-                    KeyPath::new(bucket, cursor.depth),
+                    end.find_value(keys[cursor.index]),
+                    KeyPath::new(end, cursor.depth),
                 )
             },
         );
@@ -60,7 +60,7 @@ fn walk_paths<const PREFETCHES_SIBLINGS: bool>(
     root: &Node,
     keys: &[&[u8]],
     load_page: impl Fn(&Arc<Page>) -> Option<Node>,
-    mut visit: impl FnMut(Cursor, &Bucket),
+    mut visit: impl FnMut(Cursor, &Node),
 ) {
     let cursors = (0..keys.len()).map(|index| (Cursor { index, depth: 0 }, root));
     let mut pages = walk_to_pages::<PREFETCHES_SIBLINGS>(keys, cursors, &load_page, &mut visit);
@@ -75,13 +75,16 @@ fn walk_to_pages<'a, const PREFETCHES_SIBLINGS: bool>(
     keys: &[&[u8]],
     cursors: impl Iterator<Item = (Cursor, &'a Node)>,
     load_page: &impl Fn(&Arc<Page>) -> Option<Node>,
-    visit: &mut impl FnMut(Cursor, &Bucket),
+    visit: &mut impl FnMut(Cursor, &Node),
 ) -> Vec<(Cursor, Node)> {
     let mut cursors = Vec::from_iter(cursors);
-    let (mut buckets, mut pages) = (Vec::with_capacity(cursors.len()), Vec::new());
+    let (mut ends, mut pages) = (Vec::with_capacity(cursors.len()), Vec::new());
     while !cursors.is_empty() {
         cursors.retain_mut(|(cursor, node)| {
             match *node {
+                Node::Inner(inner) if inner.bit_index > get_end_bit_index(keys[cursor.index]) => {
+                    ends.push((*cursor, *node));
+                }
                 Node::Inner(inner) => {
                     cursor.depth = cursor.depth.saturating_add(1);
                     *node = &inner.children
@@ -95,15 +98,15 @@ fn walk_to_pages<'a, const PREFETCHES_SIBLINGS: bool>(
                 }
                 Node::Bucket(bucket) => {
                     prefetch_value(bucket.get_records());
-                    buckets.push((*cursor, bucket));
+                    ends.push((*cursor, *node));
                 }
                 Node::Page(page) => pages.push((*cursor, page)),
             }
             false
         });
     }
-    for (cursor, bucket) in buckets {
-        visit(cursor, bucket);
+    for (cursor, end) in ends {
+        visit(cursor, end);
     }
     Vec::from_iter(pages.into_iter().filter_map(|(cursor, page)| {
         page.mark_used();

@@ -16,6 +16,12 @@ pub(crate) fn is_bit_set(key: &[u8], bit_index: u16) -> bool {
         })
 }
 
+/// Returns the index of the 0 that ends `key`. A subtree that first branches after it lacks the key.
+#[inline]
+pub(crate) fn get_end_bit_index(key: &[u8]) -> u16 {
+    u16::try_from(key.len()).map_or(u16::MAX, |length| length.saturating_mul(BITS_PER_BYTE))
+}
+
 /// Returns the index of the first bit at which two keys differ, or `u16::MAX` if they are equal.
 /// One of them must have at most `MAX_KEY_BYTES`.
 pub(crate) fn find_first_difference(left: &[u8], right: &[u8]) -> u16 {

@@ -123,6 +123,14 @@ impl Node {
         }
     }
 
+    /// Returns the value of `key`, if this node is a bucket that holds it.
+    pub fn find_value(&self, key: &[u8]) -> Option<&[u8]> {
+        match self {
+            Self::Bucket(bucket) => bucket.find_value(key),
+            _ => None,
+        }
+    }
+
     /// Estimates the memory of the nodes down to, but not inside, the pages.
     pub fn get_memory_bytes(&self) -> usize {
         match self {
@@ -181,10 +189,6 @@ impl Bucket {
     fn split_contents(&self) -> (&[u8], &[u8]) {
         let contents = &self.0.slice;
         contents.split_at((contents.len()).saturating_sub(self.0.header.header.byte_count))
-    }
-
-    pub fn get_hash(&self) -> &Hash {
-        &self.0.header.header.hash
     }
 
     pub fn get_records(&self) -> &[u8] {

@@ -16,7 +16,10 @@ use crate::{
 const MAX_LEAF_PAGE_BYTES: usize = 4096;
 /// Loading a page of the hashed tree computes four hashes per entry.
 const MAX_HASHED_LEAF_PAGE_BYTES: usize = 1024;
-const MAX_CHILD_PAGES: u8 = 32;
+/// The limit for the children that are one level below their index page.
+const MAX_TALL_CHILD_PAGES: u16 = 32;
+/// Lower children branch off a long path. Holding many keeps that path within few pages.
+const MAX_CHILD_PAGES: u16 = 256;
 
 /// Appends pages to a store.
 pub trait PageWriter {
@@ -41,7 +44,9 @@ struct Fragment {
     node: Node,
     stored_bytes: StoredBytes,
     height: u8,
-    page_count: u8,
+    page_count: u16,
+    /// Those of the pages whose height is `height - 1`.
+    tall_page_count: u16,
     /// Whether the nodes were read only to be moved, and should not enter the cache.
     is_cold: bool,
 }
@@ -52,6 +57,7 @@ impl Fragment {
             stored_bytes: page.reference.stored_bytes,
             height: page.reference.height.saturating_add(1),
             page_count: 1,
+            tall_page_count: 1,
             node: Node::Page(page),
             is_cold,
         }
@@ -170,7 +176,13 @@ impl PageBuilder<'_> {
         } else if right.height < height {
             right = self.close_fragment(right)?;
         }
-        if left.page_count.saturating_add(right.page_count) > MAX_CHILD_PAGES {
+        let count_tall_pages = |height, sides: [&Fragment; 2]| {
+            let sides = sides.into_iter().filter(|side| side.height == height);
+            sides.map(|side| side.tall_page_count).sum::<u16>()
+        };
+        if count_tall_pages(height, [&left, &right]) > MAX_TALL_CHILD_PAGES
+            || left.page_count.saturating_add(right.page_count) > MAX_CHILD_PAGES
+        {
             (left, right) = (self.close_fragment(left)?, self.close_fragment(right)?);
             height = height.saturating_add(1);
         }
@@ -178,6 +190,7 @@ impl PageBuilder<'_> {
             stored_bytes: left.stored_bytes.combine(right.stored_bytes),
             height,
             page_count: left.page_count.saturating_add(right.page_count),
+            tall_page_count: count_tall_pages(height, [&left, &right]),
             is_cold: left.is_cold && right.is_cold,
             node: Node::new_inner(inner.bit_index, [left.node, right.node], inner.summary),
         }))

@@ -5,7 +5,11 @@ use std::cell::Cell;
 use bytes::Bytes;
 use meterchain_types::{Commitment, Hash, LocalFault};
 
-use crate::{ScanOrder, State, StateReader, key_bits::is_bit_set, node::Node};
+use crate::{
+    ScanOrder, State, StateReader,
+    key_bits::{get_end_bit_index, is_bit_set},
+    node::Node,
+};
 
 thread_local! {
     static DISK_WAIT_COUNT: Cell<u64> = const { Cell::new(0) };
@@ -51,6 +55,9 @@ impl<'a> PrefetchingReader<'a> {
         loop {
             node = Some(match node {
                 None | Some(Node::Bucket(_)) => return Ok(true),
+                Some(Node::Inner(inner)) if inner.bit_index > get_end_bit_index(sort_key) => {
+                    return Ok(true);
+                }
                 Some(Node::Inner(inner)) => {
                     &inner.children[usize::from(is_bit_set(sort_key, inner.bit_index))]
                 }

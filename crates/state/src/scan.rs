@@ -107,7 +107,7 @@ impl State {
 impl RangeIterator<'_> {
     /// Lists the subtrees from the key `start` on. Only a first bucket can hold earlier keys.
     fn seek_key(&mut self, root: &Node, start: &[u8]) -> Result<(), LocalFault> {
-        let bucket = self.tree.find_leaf(root, start)?.bucket;
+        let bucket = self.tree.find_nearest_bucket(root, start)?;
         let first_difference = find_first_difference(bucket.get_first_sort_key(), start);
         let first_side = self.range.order == ScanOrder::Descending;
         let (mut node, mut loaded) = (root, None);

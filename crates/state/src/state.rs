@@ -32,8 +32,13 @@ pub trait StateReader {
         Ok((self.get(key)?, KeyPath::default()))
     }
 
-    /// Returns the number of inner nodes that are on the paths of both `keys`.
-    fn count_shared_nodes(&self, _keys: [&[u8]; 2]) -> Result<u16, LocalFault> {
+    /// Returns the path of `key` that follows zeros from the key's end to a leaf.
+    fn find_leaf_path(&self, key: &[u8]) -> Result<KeyPath, LocalFault> {
+        Ok(self.get_with_path(key)?.1)
+    }
+
+    /// Returns the number of inner nodes that are on the paths of both `keys`, up to `max_count`.
+    fn count_shared_nodes(&self, _keys: [&[u8]; 2], _max_count: u16) -> Result<u16, LocalFault> {
         Ok(0)
     }
 
@@ -58,6 +63,19 @@ pub trait StateReader {
         cursor: Option<&[u8]>,
         limit: usize,
     ) -> Result<Vec<(Bytes, Bytes)>, LocalFault>;
+
+    /// Returns the start of [`Self::scan_in_order`], with at least one entry if there is any. A reader
+    /// whose entries can need the disk ends at the first key for which `is_last` holds.
+    fn scan_until(
+        &self,
+        order: ScanOrder,
+        prefix: &[u8],
+        cursor: Option<&[u8]>,
+        limit: usize,
+        _is_last: &dyn Fn(&[u8]) -> bool,
+    ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
+        self.scan_in_order(order, prefix, cursor, limit)
+    }
 
     /// [`Self::scan_in_order`] for ascending keys that are greater than `after`.
     fn scan(
@@ -337,9 +355,19 @@ impl StateReader for State {
         look_up_key(self.get_tree(Commitment::Ordered), root, key)
     }
 
-    fn count_shared_nodes(&self, keys: [&[u8]; 2]) -> Result<u16, LocalFault> {
+    fn find_leaf_path(&self, key: &[u8]) -> Result<KeyPath, LocalFault> {
+        let Some(root) = &self.trees.ordered else {
+            return Ok(KeyPath::default());
+        };
+        let end = (self.get_tree(Commitment::Ordered)).follow_path(root, key, u16::MAX)?;
+        Ok(KeyPath::new(&end.node, end.depth))
+    }
+
+    fn count_shared_nodes(&self, keys: [&[u8]; 2], max_count: u16) -> Result<u16, LocalFault> {
         let tree = self.get_tree(Commitment::Ordered);
-        (self.trees.ordered.as_ref()).map_or(Ok(0), |root| count_shared_nodes(tree, root, keys))
+        (self.trees.ordered.as_ref()).map_or(Ok(0), |root| {
+            count_shared_nodes(tree, root, keys, max_count)
+        })
     }
 
     fn scan_in_order(
@@ -349,8 +377,26 @@ impl StateReader for State {
         cursor: Option<&[u8]>,
         limit: usize,
     ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
-        let range = KeyRange::new(order, prefix, cursor);
-        self.iter_range(&range)?.take(limit).collect()
+        self.scan_until(order, prefix, cursor, limit, &|_| false)
+    }
+
+    fn scan_until(
+        &self,
+        order: ScanOrder,
+        prefix: &[u8],
+        cursor: Option<&[u8]>,
+        limit: usize,
+        is_last: &dyn Fn(&[u8]) -> bool,
+    ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
+        let (range, mut entries) = (KeyRange::new(order, prefix, cursor), Vec::new());
+        for entry in self.iter_range(&range)?.take(limit) {
+            let has_room = entries.len().saturating_add(1) < limit;
+            let (key, _) = entries.push_mut(entry?);
+            if has_room && is_last(key) {
+                break;
+            }
+        }
+        Ok(entries)
     }
 }
 

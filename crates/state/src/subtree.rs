@@ -77,7 +77,7 @@ impl State {
                     );
                 }
                 _ => {
-                    let bucket = tree.find_leaf(&node, &[])?.bucket;
+                    let bucket = tree.find_nearest_bucket(&node, &[])?;
                     let path = Path::new(commitment, bucket.get_first_sort_key(), bit_count);
                     subtrees.push(Subtree { path, summary });
                 }

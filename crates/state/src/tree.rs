@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::{
     InvalidSubtree, Pager, Record, Summary,
-    key_bits::{find_first_difference, is_bit_set},
+    key_bits::{find_first_difference, get_end_bit_index, is_bit_set},
     node::{Bucket, Entry, Node},
     pager::Page,
 };
@@ -20,11 +20,12 @@ pub(crate) const MAX_BUCKET_BYTES: usize = 1024;
 const MIN_PARALLEL_ENTRIES: usize = 512;
 
 /// The end of a path.
-pub(crate) struct Leaf {
-    pub bucket: Bucket,
-    /// The number of inner nodes on the path.
+pub(crate) struct PathEnd {
+    /// A bucket, or the inner node at which the walk stopped.
+    pub node: Node,
+    /// The number of inner nodes before it.
     pub depth: u16,
-    /// The highest bit that they test, or 0.
+    /// The highest bit that was tested, or 0. It is that of `node` if the walk stopped early.
     pub last_bit_index: u16,
 }
 
@@ -70,28 +71,53 @@ impl<'a> Tree<'a> {
         (page.get_resident_node()).map_or_else(|| self.read_page(&page.reference), Ok)
     }
 
-    /// Returns the bucket that the bits of `sort_key` select. If the subtree holds that key, it is
-    /// in this bucket. Otherwise no bucket shares a longer prefix with it.
-    pub fn find_leaf(self, node: &Node, sort_key: &[u8]) -> Result<Leaf, LocalFault> {
+    /// Follows the bits of `sort_key` up to `max_bit_index`.
+    pub fn follow_path(
+        self,
+        node: &Node,
+        sort_key: &[u8],
+        max_bit_index: u16,
+    ) -> Result<PathEnd, LocalFault> {
         let (mut node, mut loaded, mut depth, mut last_bit_index) = (node, None, 0_u16, 0);
         loop {
             node = match node {
-                Node::Bucket(bucket) => {
-                    let bucket = bucket.clone();
-                    return Ok(Leaf {
-                        bucket,
-                        depth,
-                        last_bit_index,
-                    });
-                }
+                Node::Bucket(_) => break,
                 Node::Inner(inner) => {
-                    (depth, last_bit_index) = (depth.saturating_add(1), inner.bit_index);
+                    last_bit_index = inner.bit_index;
+                    if last_bit_index > max_bit_index {
+                        break;
+                    }
+                    depth = depth.saturating_add(1);
                     &inner.children[usize::from(is_bit_set(sort_key, inner.bit_index))]
                 }
                 Node::Page(page) => {
                     let top = self.load_page(page)?;
                     loaded.insert(top)
                 }
+            };
+        }
+        Ok(PathEnd {
+            node: node.clone(),
+            depth,
+            last_bit_index,
+        })
+    }
+
+    /// Returns the bucket that holds `sort_key`, or else one that shares the longest prefix with it.
+    ///
+    /// After the key's end any bucket will do. Each further step halves the number of entries, so
+    /// longer keys cannot make the walk long.
+    pub fn find_nearest_bucket(self, node: &Node, sort_key: &[u8]) -> Result<Bucket, LocalFault> {
+        let mut node = (self.follow_path(node, sort_key, get_end_bit_index(sort_key))?).node;
+        loop {
+            node = match node {
+                Node::Bucket(bucket) => return Ok(bucket),
+                Node::Inner(inner) => {
+                    let [left, right] = &inner.children;
+                    std::cmp::min_by_key(left, right, |child| child.get_summary().entry_count)
+                        .clone()
+                }
+                Node::Page(page) => self.load_page(&page)?,
             };
         }
     }
@@ -203,7 +229,7 @@ impl<'a> Tree<'a> {
         }
         let mut records = Vec::with_capacity(MAX_BUCKET_BYTES);
         for child in &children {
-            records.extend_from_slice(self.find_leaf(child, &[])?.bucket.get_records());
+            records.extend_from_slice(self.find_nearest_bucket(child, &[])?.get_records());
         }
         let entry_count = left.entry_count.saturating_add(right.entry_count);
         let bucket = Bucket::from_records(&records, entry_count);

@@ -65,7 +65,7 @@ impl<'a> Updater<'a> {
             (Node::Page(page), _) => self.update_node(&self.tree.load_page(page)?, updates, sample),
             (Node::Inner(inner), Some(sample)) => self.update_inner(node, inner, updates, sample),
             (Node::Inner(inner), None) => {
-                let bucket = self.tree.find_leaf(node, first.sort_key)?.bucket;
+                let bucket = self.tree.find_nearest_bucket(node, first.sort_key)?;
                 self.update_inner(node, inner, updates, bucket.get_first_sort_key())
             }
         }

@@ -8,6 +8,7 @@ use meterchain_types::ErrorCode;
 
 use crate::deferred_call::ModuleBudget;
 use crate::limits::{MAX_INPUTS, MAX_TOTAL_EVENT_BYTES};
+use crate::path_budget::PathBudget;
 use crate::session::Session;
 use crate::{Halt, to_usize};
 
@@ -80,6 +81,8 @@ impl Session<'_> {
         }
         self.limit_fuel(max_fuel.saturating_add(self.prices.grow_memory.compute_fuel(1)));
         self.module_budget = Some(ModuleBudget::new(limits.module_bytes));
+        // A higher limit is the operator's trust, and must not change what a reservation covers.
+        self.path_budget = (max_fuel <= limits.default_fuel).then(|| PathBudget::new(limits.pages));
         Ok(())
     }
 

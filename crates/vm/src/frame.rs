@@ -118,8 +118,9 @@ impl<'a, 'session> Frame<'a, 'session> {
         self.session.charge_fuel(cost.compute_fuel(unit_count))
     }
 
-    fn charge_write(&mut self, key_len: usize, value_len: usize) -> Result<(), Halt> {
-        let prices = self.session.prices;
+    fn charge_write(&mut self, key: &[u8], value_len: usize) -> Result<(), Halt> {
+        self.session.charge_row_path(self.contract, key)?;
+        let (prices, key_len) = (self.session.prices, key.len());
         let excess_len = key_len.saturating_sub(FuelSchedule::SHORT_KEY_BYTES);
         let fuel = prices
             .write_row
@@ -217,6 +218,7 @@ impl Frame<'_, '_> {
     ) -> Result<i32, Halt> {
         let name = memory.read_bytes(name, name_len, ACCOUNT_NAME)?;
         self.session.charge_fuel(self.session.prices.read_account)?;
+        self.session.charge_whole_path()?;
         match Name::from_bytes(name) {
             Ok(name) => Ok(self.session.host.has_account(&name)?.into()),
             Err(_) => Ok(0),
@@ -294,6 +296,7 @@ impl Frame<'_, '_> {
         capacity: u32,
     ) -> Result<i32, Halt> {
         let key = memory.read_bytes(key, key_len, ROW_KEY)?;
+        self.session.charge_row_path(self.contract, key)?;
         let value = self.session.host.get_row(self.contract, key)?;
         let value_len = value.as_ref().map_or(0, |value| value.len());
         self.charge_cost(
@@ -315,7 +318,7 @@ impl Frame<'_, '_> {
     ) -> Result<(), Halt> {
         let key = memory.read_bytes(key, key_len, ROW_KEY)?;
         let value = memory.read_bytes(value, value_len, ROW_VALUE)?;
-        self.charge_write(key.len(), value.len())?;
+        self.charge_write(key, value.len())?;
         self.session.host.set_row(self.contract, key, value)
     }
 
@@ -326,7 +329,7 @@ impl Frame<'_, '_> {
         key_len: u32,
     ) -> Result<(), Halt> {
         let key = memory.read_bytes(key, key_len, ROW_KEY)?;
-        self.charge_write(key.len(), 0)?;
+        self.charge_write(key, 0)?;
         self.session.host.remove_row(self.contract, key)
     }
 
@@ -391,9 +394,17 @@ impl Frame<'_, '_> {
             _ => Some(memory.read_bytes(cursor, cursor_len, ROW_KEY)?),
         };
         self.session.charge_fuel(self.session.prices.scan_row)?;
-        self.session
-            .host
-            .find_key(self.contract, direction, prefix, cursor)
+        // A scan walks to its start, and from there to the next key, which may be outside `prefix`.
+        match cursor.filter(|cursor| cursor.starts_with(prefix)) {
+            Some(cursor) => self.session.charge_row_path(self.contract, cursor)?,
+            None => self.session.charge_whole_path()?,
+        }
+        self.session.charge_whole_path()?;
+        let key = (self.session.host).find_key(self.contract, direction, prefix, cursor)?;
+        if let Some(key) = &key {
+            self.session.record_found_key(self.contract, key);
+        }
+        Ok(key)
     }
 
     pub fn emit_event(

@@ -37,6 +37,7 @@ pub mod limits;
 mod memory_image;
 mod native;
 mod native_stack;
+mod path_budget;
 mod session;
 mod validate;
 

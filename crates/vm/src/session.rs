@@ -10,6 +10,7 @@ use crate::counter::{Counter, STACK_OVERFLOW_BIT};
 use crate::deferred_call::{ModuleBudget, QueuedCall};
 use crate::fuel::CHECKPOINT_INTERVAL;
 use crate::limits::{MAX_INPUTS, WARM_CONTRACT_COUNT};
+use crate::path_budget::PathBudget;
 use crate::{Call, Engine, Execution, Halt, Host, LogEntry, to_fault, to_usize};
 
 pub(crate) struct Session<'a> {
@@ -49,6 +50,8 @@ pub(crate) struct Session<'a> {
     pub fuel_limit: u64,
     /// Present from the first draw of a contract with a draw limit.
     pub module_budget: Option<ModuleBudget>,
+    /// Present from the first draw of a contract whose draw limit is at most the default.
+    pub path_budget: Option<PathBudget>,
     pub remaining_input_count: usize,
     /// The inputs that other contracts than the top-level one have read.
     pub callee_input_count: usize,
@@ -85,6 +88,7 @@ impl<'a> Session<'a> {
             failed_calls: Vec::new(),
             fuel_limit: u64::MAX,
             module_budget: None,
+            path_budget: None,
             is_meter_paused: false,
             remaining_input_count: MAX_INPUTS,
             callee_input_count: 0,

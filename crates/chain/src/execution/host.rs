@@ -45,10 +45,15 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
         let state = self.state.get_block_state();
         if let Some(rules) = &self.environment.rules.resources {
             let previous = self.accessed_keys.get_previous();
-            let access = self.accessed_keys.record_access(id, &state.writes.map);
+            let reaches_leaf = self.environment.rules.charges_paths_to_leaves;
+            let access = self.accessed_keys.record_access(id, state, reaches_leaf)?;
             if access != KeyAccess::Repeated {
-                let node_count =
-                    state.count_new_nodes(id, previous, rules.path_nodes.ordinary_count)?;
+                let node_count = state.count_new_nodes(
+                    id,
+                    previous,
+                    rules.path_nodes.ordinary_count,
+                    reaches_leaf,
+                )?;
                 (self.meter).count_path(node_count, access == KeyAccess::OtherLeaf)?;
             }
             if access == KeyAccess::Cold {
@@ -218,6 +223,7 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
                     id,
                     previous,
                     rules.path_nodes.ordinary_count,
+                    self.environment.rules.charges_paths_to_leaves,
                 )?;
                 self.meter.count_path(node_count, false)?;
             }

@@ -8,7 +8,7 @@ use meterchain_vm::ModuleSize;
 use smallvec::SmallVec;
 
 use crate::block_state::BlockState;
-use crate::versioned_map::{KeyId, VersionedMap};
+use crate::versioned_map::KeyId;
 
 /// A usual transaction accesses no more keys, and so needs no allocation for them.
 const INLINE_KEY_COUNT: usize = 8;
@@ -47,7 +47,12 @@ pub(super) struct AccessedKeys {
 impl AccessedKeys {
     /// Records an access and classifies it. The answer depends only on the transaction's own
     /// accesses and the parent's state, so neither a cache nor the block's order can change a bill.
-    pub fn record_access(&mut self, id: KeyId, map: &VersionedMap) -> KeyAccess {
+    pub fn record_access(
+        &mut self,
+        id: KeyId,
+        state: BlockState<'_>,
+        reaches_leaf: bool,
+    ) -> Result<KeyAccess, LocalFault> {
         let previous = self.previous.replace(id);
         let is_new = !self.inline.contains(&id)
             && if self.inline.len() < INLINE_KEY_COUNT {
@@ -57,8 +62,8 @@ impl AccessedKeys {
                 self.overflow.insert(id)
             };
         match is_new {
-            true => compare_keys(previous, id, map),
-            false => KeyAccess::Repeated,
+            true => compare_keys(previous, id, state, reaches_leaf),
+            false => Ok(KeyAccess::Repeated),
         }
     }
 
@@ -75,13 +80,13 @@ impl AccessedKeys {
         state: BlockState<'_>,
     ) -> Result<u64, LocalFault> {
         let (previous, map) = (self.previous_written.replace(id), &state.writes.map);
-        let node_count = match compare_keys(previous, id, map) {
+        let node_count = match compare_keys(previous, id, state, false)? {
             KeyAccess::Repeated | KeyAccess::SameLeaf => 0,
             _ if map.get_parent_path(id).depth > MAX_ORDINARY_DEPTH => {
                 self.record_deep_write(id, state)?
             }
             KeyAccess::OtherLeaf | KeyAccess::Cold => {
-                state.count_new_nodes(id, None, SHARED_PATH_NODES)?
+                state.count_new_nodes(id, None, SHARED_PATH_NODES, false)?
             }
         };
         Ok((to_u64(value_bytes).saturating_mul(WRITTEN_BYTE_NS))
@@ -100,20 +105,35 @@ impl AccessedKeys {
         if self.deep_written.insert(key, id).is_some() {
             return Ok(0);
         }
-        let count_nodes = |neighbour| state.count_new_nodes(id, neighbour, SHARED_PATH_NODES);
+        let count_nodes =
+            |neighbour| state.count_new_nodes(id, neighbour, SHARED_PATH_NODES, false);
         Ok(count_nodes(lower)?.min(count_nodes(upper)?))
     }
 }
 
 /// State is ordered by key, so keys that differ only in their last byte usually share a leaf.
-fn compare_keys(previous: Option<KeyId>, id: KeyId, map: &VersionedMap) -> KeyAccess {
-    let get_stem = |id| map.get_key(id).split_last().map(|(_, stem)| stem);
-    let get_leaf_id = |id| map.get_parent_path(id).leaf_id;
-    match previous.filter(|previous| get_stem(*previous) == get_stem(id)) {
-        None => KeyAccess::Cold,
-        Some(previous) if get_leaf_id(previous) == get_leaf_id(id) => KeyAccess::SameLeaf,
-        Some(_) => KeyAccess::OtherLeaf,
-    }
+fn compare_keys(
+    previous: Option<KeyId>,
+    id: KeyId,
+    state: BlockState<'_>,
+    reaches_leaf: bool,
+) -> Result<KeyAccess, LocalFault> {
+    let get_stem = |id| {
+        state
+            .writes
+            .map
+            .get_key(id)
+            .split_last()
+            .map(|(_, stem)| stem)
+    };
+    let get_leaf_id = |id| state.get_path(id, reaches_leaf).map(|path| path.leaf_id);
+    Ok(
+        match previous.filter(|previous| get_stem(*previous) == get_stem(id)) {
+            None => KeyAccess::Cold,
+            Some(previous) if get_leaf_id(previous)? == get_leaf_id(id)? => KeyAccess::SameLeaf,
+            Some(_) => KeyAccess::OtherLeaf,
+        },
+    )
 }
 
 /// The distinct modules that a transaction has entered.

@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use meterchain_platform::CpuClock;
 use meterchain_state::get_disk_wait_count;
 use meterchain_testkit::{
-    ColdDisk, Step, TestChain, add_empty_contracts, compile_probe, create_genesis,
+    ColdDisk, Step, TestChain, add_empty_contracts, compile_probe, create_genesis, parse_name,
 };
-use meterchain_types::{Hash, Rules};
+use meterchain_types::{GenesisRow, Hash, Rules, SystemAction};
 use meterchain_vm::Engine;
 
 const PLAYER_COUNT: usize = 10_000;
@@ -100,10 +100,8 @@ fn start_compiles_at_most_1_024_contracts_and_any_other_still_replays_a_draw() {
     chain.apply_block(&block).unwrap();
 }
 
-/// The default draw limit fits in half a second only if a key takes one read.
 #[test]
-#[should_panic(expected = "known issue: a deep key takes several reads")]
-fn known_issue_draw_reads_one_page_for_each_key() {
+fn draw_reads_one_page_for_each_key() {
     const KEY_COUNT: u8 = 40;
     let create_rows = |key| crate::support::create_deep_rows(key, 250);
     let mut chain = TestChain::with_genesis(|genesis| {
@@ -123,6 +121,84 @@ fn known_issue_draw_reads_one_page_for_each_key() {
     let read_count = disk.get_read_count();
     assert!(
         read_count <= 2 * usize::from(KEY_COUNT),
-        "known issue: a deep key takes several reads: {read_count} for {KEY_COUNT} keys"
+        "{read_count} reads for {KEY_COUNT} keys"
     );
+}
+
+#[test]
+fn scan_over_removed_rows_reads_no_page_beyond_its_result() {
+    let count_reads = |has_scan| {
+        let mut chain = TestChain::with_genesis(|genesis| {
+            let create_row = |key| GenesisRow {
+                key: vec![key],
+                value: vec![0; if key < 64 { 8 } else { 4_096 }],
+            };
+            genesis.contracts[1].rows = (0..200).map(create_row).collect();
+        });
+        let sign_script = |sender, steps: &[Step]| {
+            chain.sign_transaction(meterchain_types::Transaction {
+                max_cpu_us: 200_000,
+                ..chain.create_script(sender, steps)
+            })
+        };
+        // Both an earlier transaction and the scanning one remove a run of rows.
+        let removals = Vec::from_iter((0..64).map(Step::RemoveRow));
+        let scans = vec![Step::GetNextKey(0); usize::from(has_scan)];
+        let (block, _) = chain.build_block(&[
+            sign_script("player0", &[&removals[..], &scans].concat()),
+            sign_script("player1", &scans),
+        ]);
+        assert!((block.entries.iter()).all(|entry| entry.receipt.error_code.is_none()));
+        let disk = ColdDisk::default();
+        chain.head.state = disk.store_state(&chain.head.state);
+        chain.apply_block(&block).unwrap();
+        disk.get_read_count()
+    };
+    let read_counts = [false, true].map(count_reads);
+    assert!(read_counts[1] <= read_counts[0] + 3, "{read_counts:?}");
+}
+
+#[test]
+fn pages_after_a_draw_cost_fuel_by_the_keys_alone_up_to_the_default_limit() {
+    let measure_fuel = |limit, row_count, before: &[Step], after: &[Step]| {
+        let mut chain = TestChain::with_genesis(|genesis| {
+            // No read finds one of these, and each scan finds the same key.
+            genesis.contracts[1].rows = crate::support::create_deep_rows(1, row_count);
+        });
+        if let Some(fuel) = limit {
+            let contract = parse_name("probe");
+            let action = SystemAction::SetDrawLimit { contract, fuel };
+            assert_eq!(
+                chain.run_system_action("operator", &action).error_code,
+                None
+            );
+        }
+        let script = [before, &[Step::Reserve(16_000_000), Step::Draw(1)], after].concat();
+        let block = crate::support::build_script_block(&chain, &script, 200_000);
+        chain.apply_block(&block).unwrap();
+        assert_eq!(block.entries[0].receipt.error_code, None);
+        block.entries[0].receipt.fuel
+    };
+    let measure_surcharge = |limit, row_count, before: &[Step], after: &[Step]| {
+        measure_fuel(Some(limit), row_count, before, after)
+            - measure_fuel(None, row_count, before, after)
+    };
+    // The first scan counts 32 pages and each other one 16. A write counts 2 for the key 3, whose
+    // neighbour 2 has been accessed.
+    let scans = [Step::GetNextKey(2); 63];
+    for row_count in [0, 250] {
+        for (last_step, page_count) in [
+            (Step::GetRow(2), 0),
+            (Step::GetRow(3), 2),
+            (Step::SetRow(3), 2),
+            (Step::RemoveRow(3), 2),
+            (Step::GetNextKey(2), 16),
+        ] {
+            let steps = [&scans[..], &[last_step]].concat();
+            let surcharge = measure_surcharge(16_000_000, row_count, &[], &steps);
+            assert_eq!(surcharge, page_count * 12_000, "{last_step:?}");
+        }
+    }
+    assert_eq!(measure_surcharge(16_000_000, 0, &scans, &scans), 0);
+    assert_eq!(measure_surcharge(16_000_001, 0, &[], &scans.repeat(2)), 0);
 }

@@ -94,7 +94,7 @@ fn work_before_the_draw_does_not_count() {
     );
 }
 
-/// Reserves the default limit, draws, grows its memory to the maximum and reads 1,400 cold keys.
+/// Reserves the default limit, draws, grows its memory to the maximum and reads `KEY_COUNT` cold keys.
 const DEMANDING_GAME: &str = r#"(module
     (import "meterchain" "reserve_fuel" (func $reserve_fuel (param i64)))
     (import "meterchain" "draw_random" (func $draw_random (param i32 i32)))
@@ -107,16 +107,25 @@ const DEMANDING_GAME: &str = r#"(module
         (loop
             (drop (call $get_row (i32.const 0) (i32.const 4) (i32.const 8) (i32.const 0)))
             (i32.store (i32.const 0) (i32.add (i32.load (i32.const 0)) (i32.const 1)))
-            (br_if 0 (i32.lt_u (i32.load (i32.const 0)) (i32.const 1400))))))"#;
+            (br_if 0 (i32.lt_u (i32.load (i32.const 0)) (i32.const KEY_COUNT))))))"#;
 
 #[test]
 fn no_use_of_an_accepted_reservation_fails() {
-    let mut chain = create_limited_chain();
-    deploy_module(&mut chain, "probe", DEMANDING_GAME);
-    chain.append_block(&[]);
-    let transaction = chain.create_transaction("player0", "probe", "play", Vec::new());
-    let receipt = run_checked(&chain, transaction);
-    assert_eq!((receipt.error_code, receipt.cold_key_count), (None, 1_400));
+    // Up to the default limit, the pages of the keys take most of the fuel.
+    for (limit, key_count) in [(DEFAULT_FUEL, 108), (DEFAULT_FUEL + 1, 1_400)] {
+        let mut chain = TestChain::default();
+        assert_eq!(set_limit(&mut chain, "operator", "probe", limit), None);
+        let module = DEMANDING_GAME.replace("KEY_COUNT", &key_count.to_string());
+        deploy_module(&mut chain, "probe", &module);
+        chain.append_block(&[]);
+        let transaction = chain.create_transaction("player0", "probe", "play", Vec::new());
+        let receipt = run_checked(&chain, transaction);
+        assert_eq!(
+            (receipt.error_code, receipt.cold_key_count),
+            (None, key_count)
+        );
+        assert!(receipt.fuel > DEFAULT_FUEL - 1_000_000, "{}", receipt.fuel);
+    }
 }
 
 #[test]

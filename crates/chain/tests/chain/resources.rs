@@ -337,14 +337,21 @@ fn module_does_not_end_a_run_within_its_reservation() {
 }
 
 #[test]
-fn lookup_pays_for_the_depth_that_longer_keys_add() {
-    let charges_us = [0, 200].map(|row_count| {
-        let mut chain = TestChain::with_genesis(|genesis| {
-            genesis.contracts[1].rows = create_deep_rows(1, row_count);
-        });
-        chain.run_script(&[GetRow(1)]).resource_us
+fn lookup_pays_for_the_depth_that_longer_keys_add_only_before_version_5() {
+    let [old_charges_us, charges_us] = [Rules::V4, Rules::V5].map(|rules| {
+        [0, 200].map(|row_count| {
+            let mut chain = TestChain::with_genesis(|genesis| {
+                genesis.protocol_version = rules.version;
+                genesis.contracts[1].rows = create_deep_rows(1, row_count);
+            });
+            chain.run_script(&[GetRow(1)]).resource_us
+        })
     });
-    assert!(charges_us[1] > charges_us[0] + 100, "{charges_us:?}");
+    assert!(
+        old_charges_us[1] > old_charges_us[0] + 100,
+        "{old_charges_us:?}"
+    );
+    assert_eq!(charges_us[1], charges_us[0]);
 }
 
 /// Returns a deployment whose `max_cpu_us` covers its bytes, but not its compilation.

@@ -291,7 +291,7 @@ fn deepest_tree_fits_a_default_stack() {
         assert!(proof.verify(&updated.root(), &zero_key, Some(&value[1..])));
         assert_eq!(proof.steps.len(), 9 * MAX_KEY_BYTES);
         let read_count = store.pager.get_read_count() - start_count;
-        assert!(read_count <= 100, "{read_count}");
+        assert!(read_count <= 16, "{read_count}");
     };
     let thread = std::thread::Builder::new()
         .stack_size(2 << 20)

@@ -70,14 +70,17 @@ impl ModelledState {
                     .count();
                 let shared_count = self
                     .state
-                    .count_shared_nodes([key, &probe_keys[0]])
+                    .count_shared_nodes([key, &probe_keys[0]], u16::MAX)
                     .unwrap();
                 assert_eq!(usize::from(shared_count), steps.len().min(equal_count + 1));
-                let depth = self.state.get_with_path(key).unwrap().1.depth;
-                assert_eq!(
-                    usize::from(depth),
-                    self.state.prove(key).unwrap().steps.len()
-                );
+                let leaf_path = self.state.find_leaf_path(key).unwrap();
+                assert_eq!(usize::from(leaf_path.depth), steps.len());
+                let path = self.state.get_with_path(key).unwrap().1;
+                let own_count =
+                    steps.partition_point(|step| usize::from(step.bit_index) <= 9 * key.len());
+                assert_eq!(usize::from(path.depth), own_count);
+                assert_eq!(path.is_truncated, own_count < steps.len());
+                assert_eq!(path == leaf_path, !path.is_truncated);
             }
         }
         self.assert_reads_match(&self.state, probe_keys);

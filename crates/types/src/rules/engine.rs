@@ -200,6 +200,19 @@ pub struct DrawLimits {
     /// The size of the distinct modules that the calls after a draw of a contract with a draw limit
     /// can enter. Loading them takes no fuel.
     pub module_bytes: usize,
+    /// What state accesses cost in addition after a draw, if the limit is at most the default.
+    pub pages: PagePrices,
+}
+
+/// The fuel for the stored pages that the keys of state accesses can need in the worst case.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PagePrices {
+    /// The pages of a whole path.
+    pub path_count: u64,
+    /// The pages of a transaction that cost nothing.
+    pub free_count: u64,
+    /// The price of each further page.
+    pub fuel: u64,
 }
 
 /// Everything about contracts that differs between protocol versions.
@@ -264,6 +277,11 @@ impl EngineRules {
         draw_limits: Some(DrawLimits {
             default_fuel: 16_000_000,
             module_bytes: 640 << 10,
+            pages: PagePrices {
+                path_count: 16,
+                free_count: 1_024,
+                fuel: 12_000,
+            },
         }),
         ..Self::V3
     };

@@ -7,7 +7,8 @@ mod engine;
 pub use self::billing::{OwedCallLimits, ResourceRules, TieredPrice};
 pub use self::commitment::Commitment;
 pub use self::engine::{
-    DrawLimits, EngineRules, FuelCost, FuelSchedule, InstructionPrices, ProtectedFuel, TimeRules,
+    DrawLimits, EngineRules, FuelCost, FuelSchedule, InstructionPrices, PagePrices, ProtectedFuel,
+    TimeRules,
 };
 use crate::{Incarnation, LocalFault};
 
@@ -70,6 +71,8 @@ pub struct Rules {
     pub charges_uncovered_compilation: bool,
     /// Whether a reservation defers the charge for a module before a draw, as it does after one.
     pub defers_module_charges: bool,
+    /// Whether the path that is charged for an absent key goes on past the key's end, to a leaf.
+    pub charges_paths_to_leaves: bool,
 }
 
 impl Rules {
@@ -100,6 +103,7 @@ impl Rules {
         owed_call_limits: None,
         charges_uncovered_compilation: true,
         defers_module_charges: false,
+        charges_paths_to_leaves: true,
     };
 
     /// Protocol version 2. It is released, so no value may change.
@@ -129,6 +133,7 @@ impl Rules {
         owed_call_limits: None,
         charges_uncovered_compilation: true,
         defers_module_charges: false,
+        charges_paths_to_leaves: true,
     };
 
     /// Protocol version 3. It is released, so no value may change.
@@ -172,6 +177,7 @@ impl Rules {
         has_ordered_times: true,
         has_idempotency_keys: true,
         has_change_slots: true,
+        charges_paths_to_leaves: false,
         owed_call_limits: Some(OwedCallLimits {
             sender_bytes: 32 << 10,
             min_debtor_bytes: 1 << 20,

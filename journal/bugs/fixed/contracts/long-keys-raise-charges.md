@@ -37,4 +37,6 @@ apart. So both pay for the walk, or neither does. Only a tree whose depth no key
 
 Stored rows stay readable: `deploy` refuses to hash an ordered table, and names the attribute.
 
+Protocol version 5 later [ended the walk at the key's length](../../../decisions/storage/pages-after-a-draw.md) too, for another reason.
+
 **Test.** `contract_features::long_keys_raise_the_charge_for_their_prefix_only_in_an_ordered_table`.
