@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use meterchain_metering::window::{WindowOverflow, compute_usage, find_retry_slot};
 use meterchain_state::State;
-use meterchain_types::timing::LeaderSchedule;
 use meterchain_types::{
-    Account, EpochConfig, LocalFault, Name, Refusal, SignedHeader, SignedTransaction,
+    Account, EpochConfig, LeaderSchedule, LocalFault, Name, Refusal, SignedHeader,
+    SignedTransaction,
 };
 
 use crate::abi_check::has_matching_abi;
@@ -51,12 +51,12 @@ impl ChainState {
         let config = records::read_epoch(&state, epoch)?.ok_or_else(|| {
             LocalFault::Corruption(format!("the state of block {height} lacks epoch {epoch}"))
         })?;
-        let config = Arc::new(config);
+        let (config, missed_turns) = (Arc::new(config), records::read_missed_turns(&state, epoch)?);
         Ok(Self {
             header: Arc::new(header),
             state,
             history,
-            schedule: LeaderSchedule::new(config.clone()),
+            schedule: LeaderSchedule::new(config.clone(), missed_turns),
             epoch: config,
         })
     }

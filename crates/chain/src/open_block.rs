@@ -8,11 +8,10 @@ use indexmap::IndexSet;
 use meterchain_metering::{TimeRange, compute_seed_input};
 use meterchain_platform::Job;
 use meterchain_state::{State, StateReader};
-use meterchain_types::timing::LeaderSchedule;
 use meterchain_types::{
-    Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, Incarnation, LocalFault,
-    Name, Producer, Rules, SeedProof, Signature, SignedHeader, SignedTransaction, SystemAction,
-    TransactionId,
+    Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, Incarnation, LeaderSchedule,
+    LocalFault, MissedTurns, Name, Producer, Rules, SeedProof, Signature, SignedHeader,
+    SignedTransaction, SystemAction, TransactionId, encode, state_key,
 };
 use meterchain_vm::CodeUse;
 use parking_lot::Mutex;
@@ -95,6 +94,8 @@ impl SharedBlock {
 pub(crate) struct OpenBlock {
     pub shared: Arc<SharedBlock>,
     pub leader: Producer,
+    /// The leaders after this block, unless it ends its epoch.
+    schedule: LeaderSchedule,
     pub time_range: TimeRange,
     pub budget: Budget,
     ids: IndexSet<TransactionId, RandomState>,
@@ -162,6 +163,11 @@ impl OpenBlock {
         let leader = parent.schedule.get_leader(context.view).ok_or_else(|| {
             LocalFault::Corruption(format!("epoch {} has no producer", context.epoch))
         })?;
+        let state = parent.state.with_commitment(rules.commitment)?;
+        let (schedule, base_state) = match rules.has_substitutes {
+            true => advance_schedule(chain, &parent.schedule, state, context)?,
+            false => (parent.schedule.clone(), state),
+        };
         let expected_entry_count = parent.history.latest_id_count;
         Ok(Self {
             shared: Arc::new(SharedBlock {
@@ -180,11 +186,12 @@ impl OpenBlock {
                 height,
             }),
             leader: leader.clone(),
+            schedule,
             time_range,
             budget: Budget::new(parent, rules, height, slot),
             ids: IndexSet::with_capacity_and_hasher(expected_entry_count, RandomState::new()),
             hasher: BodyHasher::default(),
-            base_state: parent.state.with_commitment(rules.commitment)?,
+            base_state,
             fold_job: None,
             folded_version: WriteVersion::default(),
             unhashed_write_count: 0,
@@ -321,17 +328,39 @@ impl OpenBlock {
             incarnation: self.shared.incarnation,
         };
         let signature = sign(&header);
-        let epoch = next_epoch.unwrap_or_else(|| parent.epoch.clone());
+        let schedule = next_epoch.map_or(self.schedule, |epoch| {
+            LeaderSchedule::new(epoch, MissedTurns::new())
+        });
         // Freeing the block's keys and values here would delay the seal or the vote.
         workers.spawn_optional(move || drop(self.shared));
         Ok(ChainState {
             header: Arc::new(SignedHeader::new(header, signature)),
             state,
             history,
-            schedule: LeaderSchedule::new(epoch.clone()),
-            epoch,
+            epoch: schedule.get_epoch().clone(),
+            schedule,
         })
     }
+}
+
+/// Returns the schedule after the block at `context`, and `state` with its record.
+fn advance_schedule(
+    chain: &Chain,
+    parent_schedule: &LeaderSchedule,
+    state: State,
+    context: BlockContext,
+) -> Result<(LeaderSchedule, State), LocalFault> {
+    let schedule = parent_schedule.apply_block(context.parent_view, context.view);
+    let turns = schedule.get_missed_turns();
+    if turns == parent_schedule.get_missed_turns() {
+        return Ok((schedule, state));
+    }
+    let (key, value) = (
+        state_key::missed_turns(context.epoch),
+        (!turns.is_empty()).then(|| encode(turns)),
+    );
+    let state = state.apply_entries([(&key[..], value.as_deref())], &chain.workers)?;
+    Ok((schedule, state))
 }
 
 /// Returns the code that `entry` deploys, which the engine compiles before its activation.

@@ -8,8 +8,8 @@ use meterchain_types::state_key::{
 };
 use meterchain_types::{
     Account, AccountRevision, CallId, ChangeSlots, ContractRecord, ContractVersion, EpochConfig,
-    Hash, LocalFault, Name, OwedCall, OwedCallDigest, TransactionId, UsageWindow, decode, encode,
-    state_key,
+    Hash, LocalFault, MissedTurns, Name, OwedCall, OwedCallDigest, TransactionId, UsageWindow,
+    decode, encode, state_key,
 };
 
 /// What a row counts against the storage quota in addition to its key and value.
@@ -270,6 +270,14 @@ pub fn list_contracts(
 /// Returns the configuration of a past, current or scheduled `epoch`.
 pub fn read_epoch(state: &impl StateReader, epoch: u64) -> Result<Option<EpochConfig>, LocalFault> {
     read_record(state, &state_key::epoch(epoch))
+}
+
+/// Returns what the leader schedule of `epoch` has recorded.
+pub(crate) fn read_missed_turns(
+    state: &impl StateReader,
+    epoch: u64,
+) -> Result<MissedTurns, LocalFault> {
+    Ok(read_record(state, &state_key::missed_turns(epoch))?.unwrap_or_default())
 }
 
 /// Returns the bytes that count against the storage quota of `contract`.

@@ -321,7 +321,7 @@ impl<A: Application> Driver<A> {
         control.broadcast_status(Availability::Ready);
         let config = simplex::Config {
             scheme,
-            elector: EpochElector(start.config.clone()),
+            elector: EpochElector(turns.clone()),
             blocker: self.mesh.oracle.clone(),
             automaton: automaton.clone(),
             relay: automaton,

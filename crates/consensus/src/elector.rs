@@ -1,17 +1,16 @@
-//! Gives the engine the leader schedule of [`EpochConfig`], which also validates blocks.
-
-use std::sync::Arc;
+//! Gives the engine the leaders of this node's last final block. Nodes that elect different leaders
+//! lose that view, but each still votes for one block, so safety needs no agreement here.
 
 use commonware_consensus::simplex::elector::{Config, Elector, Scheduled, Terms};
 use commonware_consensus::types::{Participant, Round};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::ordered::Set;
-use meterchain_types::EpochConfig;
 
 use crate::scheme::GatedScheme;
+use crate::turns::Turns;
 
 #[derive(Clone)]
-pub(crate) struct EpochElector(pub Arc<EpochConfig>);
+pub(crate) struct EpochElector(pub Turns);
 
 impl Config<GatedScheme> for EpochElector {
     type Elector = Self;
@@ -30,7 +29,8 @@ impl Elector<GatedScheme> for EpochElector {
     }
 
     fn elect(&self, round: Round, (): ()) -> Participant {
-        let index = self.0.get_leader_index(round.view().get());
-        Participant::from_usize(index.expect("an epoch with an engine has a producer"))
+        Participant::from_usize(
+            (self.0).update(|monitor, _| monitor.elect_leader(round.view().get())),
+        )
     }
 }

@@ -8,7 +8,7 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_runtime::Clock;
 use meterchain_crypto::get_quorum;
 use meterchain_platform::{PeerFilter, WallClock};
-use meterchain_types::{EpochConfig, Name};
+use meterchain_types::{EpochConfig, LeaderSchedule, Name};
 use parking_lot::Mutex;
 
 use crate::clock_offset::{AgreedTime, CorrectedClock, PeerClock, read_monotonic_us};
@@ -79,6 +79,16 @@ struct State {
     gate: GateState,
     is_behind: bool,
     turns: Option<(Arc<EpochConfig>, Turns)>,
+    /// The leaders after the node's last final block.
+    schedule: Option<LeaderSchedule>,
+}
+
+impl State {
+    fn share_schedule(&self) {
+        if let Some(((_, turns), schedule)) = self.turns.as_ref().zip(self.schedule.clone()) {
+            turns.update(|monitor, _| monitor.set_schedule(schedule));
+        }
+    }
 }
 
 /// A live view of the mesh and the gate.
@@ -224,6 +234,28 @@ impl ConsensusStatus {
         }
     }
 
+    /// Takes the `schedule` after the node's last final block, from which it elects the leaders.
+    pub fn set_schedule(&self, schedule: LeaderSchedule) {
+        let mut state = self.state.lock();
+        state.schedule = Some(schedule);
+        state.share_schedule();
+    }
+
+    /// Returns the epoch, view and leader of up to `count` views that are expected to make a block,
+    /// from the engine's current one on. It is empty while no engine runs.
+    pub fn list_upcoming_leaders(&self, count: usize) -> Vec<(u64, u64, Name)> {
+        let Some((epoch, turns)) = self.state.lock().turns.clone() else {
+            return Vec::new();
+        };
+        let (leaders, voters) = (
+            turns.update(|monitor, _| monitor.list_upcoming_leaders(count)),
+            epoch.list_voters(),
+        );
+        (leaders.into_iter())
+            .map(|(view, index)| (epoch.epoch, view, voters[index].name))
+            .collect()
+    }
+
     /// Returns whether the leader of `view`, which is the next one, will be skipped.
     pub fn is_turn_skipped(&self, view: u64) -> bool {
         (self.get_turns()).is_some_and(|turns| {
@@ -265,7 +297,9 @@ impl ConsensusStatus {
     }
 
     pub(crate) fn set_turns(&self, turns: Option<(Arc<EpochConfig>, Turns)>) {
-        self.state.lock().turns = turns;
+        let mut state = self.state.lock();
+        state.turns = turns;
+        state.share_schedule();
     }
 
     /// Returns the round trip within which a quorum has answered, or zero if none has.

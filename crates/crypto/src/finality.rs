@@ -31,10 +31,10 @@ pub fn verify_header(
     certificate: Option<&Certificate>,
 ) -> Result<(), HeaderError> {
     let (height, message) = (header.height, header.compute_signing_message(chain_id));
-    let leader = epoch.get_leader(header.view);
-    if !leader
-        .is_some_and(|leader| verify_signature(&leader.public_key, &message, header.signature()))
-    {
+    let producer = (epoch.producers.iter()).find(|producer| producer.name == header.producer);
+    if !producer.is_some_and(|producer| {
+        verify_signature(&producer.public_key, &message, header.signature())
+    }) {
         return Err(HeaderError::InvalidSignature(height));
     }
     let Some(certificate) = certificate else {

@@ -224,7 +224,7 @@ impl Generator {
         }
         let leader = self
             .head
-            .epoch
+            .schedule
             .get_leader(context.view)
             .context("the epoch has no producer")?;
         let keys = self

@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meterchain_chain::{ChainState, RecentHistory};
-use meterchain_types::timing::LeaderSchedule;
-use meterchain_types::{EpochConfig, TransactionId};
+use meterchain_types::{EpochConfig, LeaderSchedule, TransactionId};
 
 use crate::wire::{Round, StreamPosition};
 

@@ -153,7 +153,7 @@ impl TestChain {
 
     /// Returns the keys of the next block's producer.
     pub fn get_leader_keys(&self) -> ProducerKeys {
-        let leader = self.head.epoch.get_leader(self.get_next_context().view);
+        let leader = self.head.schedule.get_leader(self.get_next_context().view);
         derive_producer_keys(leader.unwrap().name.as_str())
     }
 

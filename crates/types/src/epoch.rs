@@ -5,7 +5,7 @@ mod schedule;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-pub use self::schedule::LeaderSchedule;
+pub use self::schedule::{LeaderSchedule, MissedTurn, MissedTurns};
 use crate::{
     Hash, LocalFault, Name, PublicKey, Rules, SLOT_DURATION_US, SeedKey, Version, WINDOW_SLOTS,
 };
@@ -237,21 +237,29 @@ impl EpochConfig {
         voters
     }
 
-    /// Returns the index in [`Self::list_voters`] of the producer that leads `view`.
-    pub fn get_leader_index(&self, view: u64) -> Option<usize> {
-        let leader = self.get_leader(view)?;
-        let precedes_leader = |producer: &&Producer| producer.public_key < leader.public_key;
-        Some(self.producers.iter().filter(precedes_leader).count())
+    /// Returns the index of `producer` in [`Self::list_voters`].
+    pub fn get_voter_index(&self, producer: &Producer) -> usize {
+        let is_earlier = |other: &&Producer| other.public_key < producer.public_key;
+        self.producers.iter().filter(is_earlier).count()
     }
 
-    /// Returns the producer that leads `view`, `producers[(epoch + view) mod n]`, or `None` if there
-    /// is no producer. This is the one leader schedule; the consensus engine follows it too.
-    pub fn get_leader(&self, view: u64) -> Option<&Producer> {
+    /// Returns `(epoch + view) mod n`, or `None` if there is no producer.
+    fn get_position(&self, view: u64) -> Option<u8> {
         let producer_count = u128::try_from(self.producers.len()).ok()?;
-        let index = u128::from(self.epoch)
+        let position = u128::from(self.epoch)
             .checked_add(u128::from(view))?
             .checked_rem(producer_count)?;
-        self.producers.get(usize::try_from(index).ok()?)
+        u8::try_from(position).ok()
+    }
+
+    /// Returns the producer that leads `view` unless the [`LeaderSchedule`] names a substitute.
+    pub fn get_regular_leader(&self, view: u64) -> Option<&Producer> {
+        self.producers.get(usize::from(self.get_position(view)?))
+    }
+
+    /// Returns [`Self::get_regular_leader`].
+    pub fn get_leader(&self, view: u64) -> Option<&Producer> {
+        self.get_regular_leader(view)
     }
 
     /// Returns the producer that signs with `public_key`.

@@ -55,8 +55,8 @@ pub use encoding::{
     write_extended,
 };
 pub use epoch::{
-    EpochConfig, InvalidEpoch, MAX_BLOCK_BYTES, MAX_PRODUCERS, Parameters, Producer,
-    compute_epoch_base,
+    EpochConfig, InvalidEpoch, LeaderSchedule, MAX_BLOCK_BYTES, MAX_PRODUCERS, MissedTurn,
+    MissedTurns, Parameters, Producer, compute_epoch_base,
 };
 pub use fault::LocalFault;
 pub use genesis::{Genesis, GenesisAccount, GenesisContract, GenesisRow};

@@ -35,6 +35,8 @@ pub const TOTAL_OWED_BYTES_PREFIX: u8 = 13;
 pub const CHANGE_SLOTS_PREFIX: u8 = 14;
 /// The first byte of [`draw_limit`] keys.
 pub const DRAW_LIMIT_PREFIX: u8 = 15;
+/// The first byte of [`missed_turns`] keys.
+pub const MISSED_TURNS_PREFIX: u8 = 16;
 
 /// Calls `visit` with the key that consists of `prefix` and `name`, without allocating.
 pub fn with_name_key<T>(prefix: u8, name: &Name, visit: impl FnOnce(&[u8]) -> T) -> T {
@@ -79,6 +81,11 @@ pub fn storage_usage(contract: &Name) -> Bytes {
 /// The key of an [`EpochConfig`](crate::EpochConfig).
 pub fn epoch(epoch: u64) -> Bytes {
     encode(&(EPOCH_PREFIX, epoch.to_be_bytes())).into()
+}
+
+/// The key of the [`MissedTurns`](crate::MissedTurns) of `epoch`, which are stored unless empty.
+pub fn missed_turns(epoch: u64) -> Bytes {
+    encode(&(MISSED_TURNS_PREFIX, epoch.to_be_bytes())).into()
 }
 
 /// The key of the [`UsageWindow`](crate::UsageWindow) of what `sponsor` has paid for `player`.

@@ -8,7 +8,6 @@
 
 use std::time::Duration;
 
-pub use crate::epoch::LeaderSchedule;
 use crate::{SLOT_DURATION_US, get_block_time_us};
 
 /// A reading of a monotonic clock: the time since an origin that the caller chooses.

@@ -262,7 +262,8 @@ fn only_version_3_keeps_the_operators_order_of_producers() {
         chain.run_system_action("operator", &change);
         let epoch = &chain.head.epoch;
         assert_eq!((epoch.epoch, &epoch.producers), (1, &expected));
-        let voter = epoch.list_voters()[epoch.get_leader_index(0).unwrap()];
+        let voter =
+            epoch.list_voters()[epoch.get_voter_index(epoch.get_regular_leader(0).unwrap())];
         assert_eq!(*voter, expected[1]);
     }
 }

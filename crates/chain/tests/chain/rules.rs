@@ -66,7 +66,7 @@ fn r1_slot_follows_the_parent() {
 fn r1_only_the_leader_of_the_view_signs() {
     let chain = TestChain::default();
     for view in 1..=5 {
-        let leader = chain.head.epoch.get_leader(view).unwrap().name;
+        let leader = chain.head.schedule.get_leader(view).unwrap().name;
         let context = BlockContext {
             view,
             ..chain.get_next_context()

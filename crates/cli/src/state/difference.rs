@@ -3,7 +3,7 @@
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use meterchain_types::{
-    Account, AccountRevision, ChangeSlots, EpochConfig, Hash, Name, decode, state_key,
+    Account, AccountRevision, ChangeSlots, EpochConfig, Hash, MissedTurns, Name, decode, state_key,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -59,17 +59,16 @@ pub fn parse_key(key: &[u8]) -> Option<(&'static str, String, &[u8])> {
             return Some(("cancelled_call", hex::encode(rest), &[]));
         }
         state_key::CODE_PREFIX => return Some(("code", hex::encode(rest), &[])),
-        state_key::EPOCH_PREFIX => {
-            return Some((
-                "epoch",
-                u64::from_be_bytes(rest.try_into().ok()?).to_string(),
-                &[],
-            ));
-        }
+        state_key::EPOCH_PREFIX => return Some(("epoch", format_epoch(rest)?, &[])),
+        state_key::MISSED_TURNS_PREFIX => return Some(("missed_turns", format_epoch(rest)?, &[])),
         _ => return None,
     };
     let name = <Name as BorshDeserialize>::deserialize(&mut rest).ok()?;
     Some((kind, name.to_string(), rest))
+}
+
+fn format_epoch(bytes: &[u8]) -> Option<String> {
+    Some(u64::from_be_bytes(bytes.try_into().ok()?).to_string())
 }
 
 /// Converts the value of one of the node's own records to JSON.
@@ -113,6 +112,7 @@ pub fn decode_value(key: &[u8], value: &[u8]) -> Option<Value> {
         }
         state_key::ACCOUNT_REVISION_PREFIX => json!(decode::<AccountRevision>(value).ok()?),
         state_key::CHANGE_SLOTS_PREFIX => json!(decode::<ChangeSlots>(value).ok()?),
+        state_key::MISSED_TURNS_PREFIX => json!(decode::<MissedTurns>(value).ok()?),
         state_key::EPOCH_PREFIX => json!(decode::<EpochConfig>(value).ok()?),
         _ => return None,
     })

@@ -13,7 +13,7 @@ use meterchain_types::timing::{
     BUILD_START_TIMEOUT, COSTLY_VIEW_DURATION, LATE_VOTE_DELAY, LOCAL_LATE_VOTE_DELAY, SLOT,
     STATUS_INTERVAL, VIEW_TIMEOUT,
 };
-use meterchain_types::{EpochConfig, Name};
+use meterchain_types::{EpochConfig, LeaderSchedule, MissedTurns, Name, Producer};
 
 use super::liveness::{Availability, Liveness};
 use super::reputation::{MissingVote, ProducerReport, Reputation, SkipReason};
@@ -24,6 +24,8 @@ const VIEW_WINDOW: u64 = 16;
 /// What is known about one view. Producers are named by their index in the epoch.
 #[derive(Default)]
 struct ViewRecord {
+    /// The leader that the engine has elected.
+    leader: Option<usize>,
     nullify_times: BTreeMap<usize, SystemTime>,
     notarize_times: BTreeMap<usize, SystemTime>,
     notarization_time: Option<SystemTime>,
@@ -53,7 +55,8 @@ struct Turn {
 }
 
 pub(crate) struct TurnMonitor {
-    epoch: Arc<EpochConfig>,
+    schedule: LeaderSchedule,
+    producer_count: usize,
     fault_bound: usize,
     pub liveness: Liveness,
     reputation: Reputation,
@@ -79,9 +82,40 @@ impl TurnMonitor {
             turn: None,
             lost_view_count: 0,
             last_skipped_view: 0,
-            epoch,
+            schedule: LeaderSchedule::new(epoch, MissedTurns::new()),
+            producer_count,
             fault_bound,
         }
+    }
+
+    /// Replaces the schedule, unless `schedule` is of another epoch.
+    pub fn set_schedule(&mut self, schedule: LeaderSchedule) {
+        if schedule.get_epoch().epoch == self.schedule.get_epoch().epoch {
+            self.schedule = schedule;
+        }
+    }
+
+    /// Returns the leader of `view`, which no later schedule changes.
+    pub fn elect_leader(&mut self, view: u64) -> usize {
+        let leader = self.get_leader(view);
+        self.update_record(view, |record| record.leader = Some(leader));
+        leader
+    }
+
+    fn get_leader(&self, view: u64) -> usize {
+        let elected_leader = self.views.get(&view).and_then(|record| record.leader);
+        elected_leader.unwrap_or_else(|| self.get_index(self.schedule.get_leader(view)))
+    }
+
+    /// Returns the regular leader of `view`, if a substitute leads it.
+    fn find_replaced_leader(&self, view: u64) -> Option<usize> {
+        let index = self.get_index(self.schedule.get_epoch().get_regular_leader(view));
+        (index != self.get_leader(view)).then_some(index)
+    }
+
+    fn get_index(&self, leader: Option<&Producer>) -> usize {
+        let leader = leader.expect("an epoch with an engine has a producer");
+        self.schedule.get_epoch().get_voter_index(leader)
     }
 
     /// Returns why this producer gives the current view up now, if it does and has not yet.
@@ -122,7 +156,7 @@ impl TurnMonitor {
         // A leader of release 0.4.0 cannot report a hung disk.
         let may_be_stalled = is_long && self.liveness.get_availability(turn.leader).is_none();
         // One that abstains will vote soon, so it counts only against a view that is in doubt.
-        let absent_indexes = (0..self.epoch.producers.len()).filter(|&index| {
+        let absent_indexes = (0..self.producer_count).filter(|&index| {
             is_silent(index)
                 || has_nullified(index)
                 || is_stalled(index)
@@ -149,7 +183,7 @@ impl TurnMonitor {
     }
 
     fn is_quorum_reachable(&self) -> bool {
-        let indexes = 0..self.epoch.producers.len();
+        let indexes = 0..self.producer_count;
         indexes
             .filter(|index| self.liveness.is_silent(*index))
             .count()
@@ -159,7 +193,7 @@ impl TurnMonitor {
     /// Returns whether every producer has led a view since the last finalization. The leaders are
     /// then not to blame: none is skipped, views last a slot, and only long ones end for silence.
     fn is_rotation_lost(&self) -> bool {
-        self.lost_view_count >= self.epoch.producers.len()
+        self.lost_view_count >= self.producer_count
     }
 
     /// Gives the current view up if [`Self::find_expiry`] has a reason. Returns whether it did.
@@ -197,15 +231,13 @@ impl TurnMonitor {
     }
 
     pub fn enter_view(&mut self, view: u64, now: SystemTime) {
-        let Some(leader) = self.epoch.get_leader_index(view) else {
-            return;
-        };
+        let leader = self.get_leader(view);
         let skip_reason = self.find_skip_reason(view, now);
         if let Some(turn) = self.turn.take().filter(|turn| !turn.has_lost_quorum) {
             self.rate_turn(&turn, now);
         }
         self.views.retain(|&other, _| other + VIEW_WINDOW >= view);
-        self.views.entry(view).or_default();
+        self.views.entry(view).or_default().leader = Some(leader);
         self.turn = Some(Turn {
             view,
             leader,
@@ -221,15 +253,50 @@ impl TurnMonitor {
     /// previous view, so this uses nothing of that one, and the leader can ask before it starts.
     pub fn find_skip_reason(&mut self, view: u64, now: SystemTime) -> Option<SkipReason> {
         self.rate_votes(view.saturating_sub(1), now);
-        let leader = self.epoch.get_leader_index(view)?;
-        let is_declined = self
-            .views
-            .get(&view)
-            .is_some_and(|record| record.is_refused);
+        self.predict_skip_reason(view)
+    }
+
+    fn predict_skip_reason(&self, view: u64) -> Option<SkipReason> {
+        let is_declined = (self.views.get(&view)).is_some_and(|record| record.is_refused);
+        let is_reachable = |index| !self.liveness.is_silent(index);
+        // Of several adjacent leaders, one returns in each rotation.
+        let is_returning = || self.can_return(view) && !self.can_return(view.saturating_sub(1));
         (self.reputation)
-            .find_skip_reason(leader, view, |index| !self.liveness.is_silent(index))
+            .find_skip_reason(self.get_leader(view), view, is_reachable)
+            .or_else(|| is_returning().then_some(SkipReason::Returning))
             .filter(|_| !self.is_rotation_lost())
             .or(is_declined.then_some(SkipReason::Declined))
+    }
+
+    /// Returns whether a substitute leads `view`, whose regular leader is fit for its next turn.
+    fn can_return(&self, view: u64) -> bool {
+        self.find_replaced_leader(view).is_some_and(|index| {
+            !self.is_absent(index)
+                && (self.reputation).has_recovered(index, view + self.producer_count as u64)
+        })
+    }
+
+    fn is_absent(&self, index: usize) -> bool {
+        self.liveness.is_silent(index)
+            || self.liveness.get_availability(index) == Some(Availability::NotVoting)
+    }
+
+    /// Returns up to `count` views with their leaders, from the current one on, that are expected to make a block.
+    pub fn list_upcoming_leaders(&self, count: usize) -> Vec<(u64, usize)> {
+        let Some(turn) = &self.turn else {
+            return Vec::new();
+        };
+        let is_open = turn.expiry.is_none() && self.find_expiry().is_none();
+        let later_turns = (turn.view + 1..)
+            .take(count + self.producer_count)
+            .map(|view| (view, self.get_leader(view)))
+            .filter(|(view, leader)| {
+                !self.is_absent(*leader) && self.predict_skip_reason(*view).is_none()
+            });
+        (is_open.then_some((turn.view, turn.leader)).into_iter())
+            .chain(later_turns)
+            .take(count)
+            .collect()
     }
 
     /// Returns whether `view` is current, and its leader is skipped without a wait.
@@ -243,7 +310,7 @@ impl TurnMonitor {
         let own_index = self.liveness.own_index;
         let current_view = self.turn.as_ref()?.view;
         let view = (current_view + 1..=current_view + VIEW_WINDOW)
-            .find(|view| self.epoch.get_leader_index(*view) == Some(own_index))?;
+            .find(|view| self.get_leader(*view) == own_index)?;
         let is_reachable = |index| !self.liveness.is_silent(index);
         let reason = (self.reputation).find_skip_reason(own_index, view, is_reachable);
         (reason == Some(SkipReason::FailedTurns)
@@ -257,14 +324,15 @@ impl TurnMonitor {
 
     /// Records that the producer `index` makes no block for `view`, if it leads that one.
     pub fn record_decline(&mut self, index: usize, view: u64) {
-        if self.epoch.get_leader_index(view) == Some(index) {
+        if self.get_leader(view) == index {
             self.record_verdict(view, false);
         }
     }
 
     /// Records that `producer`, or else this one, is about to execute a block for `view`.
     pub fn record_build(&mut self, producer: Option<Name>, view: u64) {
-        if producer.is_none() || producer == self.epoch.get_leader(view).map(|leader| leader.name) {
+        let leader = self.schedule.get_epoch().list_voters()[self.get_leader(view)].name;
+        if producer.is_none_or(|producer| producer == leader) {
             self.update_record(view, |record| record.has_build = true);
         }
     }
@@ -315,12 +383,17 @@ impl TurnMonitor {
         self.lost_view_count = 0;
     }
 
-    /// Returns the leader of `view` and why it was skipped, if that is the current view.
+    /// Returns whose turn was skipped in `view` and why, if that is the current view.
     pub fn record_nullification(&mut self, view: u64) -> Option<(usize, SkipReason)> {
         self.lost_view_count += 1;
         let turn = self.turn.as_ref().filter(|turn| turn.view == view)?;
         let reason = (turn.expiry.map(|(reason, _)| reason)).or_else(|| self.find_expiry());
-        Some((turn.leader, reason.unwrap_or(SkipReason::PeerVotes)))
+        let replaced_leader =
+            (self.find_replaced_leader(view)).filter(|_| reason == Some(SkipReason::Returning));
+        Some((
+            replaced_leader.unwrap_or(turn.leader),
+            reason.unwrap_or(SkipReason::PeerVotes),
+        ))
     }
 
     /// Returns whether `index` votes and leads in time, which makes it fit to relay a block.
@@ -362,6 +435,9 @@ impl TurnMonitor {
             self.reputation.record_success(turn.leader);
         }
         self.reputation.record_duration(turn.leader, duration);
+        if let Some(index) = self.find_replaced_leader(turn.view) {
+            self.reputation.record_duration(index, Duration::ZERO);
+        }
     }
 
     /// Tells the reputation who voted in time for each block before `end_view` whose votes are all due.
@@ -370,12 +446,13 @@ impl TurnMonitor {
         for (view, record) in self.views.range_mut(..end_view) {
             if let Some(due_time) = record.notarization_time.map(|time| time + delay)
                 && due_time <= now
+                && let Some(leader) = record.leader
                 && !std::mem::replace(&mut record.are_votes_rated, true)
             {
                 let is_timely = |times: &BTreeMap<_, _>, index| {
                     times.get(&index).is_some_and(|time| *time <= due_time)
                 };
-                self.reputation.record_votes(*view, |index| {
+                self.reputation.record_votes(*view, leader, |index| {
                     match is_timely(&record.notarize_times, index) {
                         true => None,
                         false if is_timely(&record.nullify_times, index) => {

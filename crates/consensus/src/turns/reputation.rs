@@ -3,7 +3,7 @@
 //! Every threshold is relative to the quorum, and no `f` producers can move it. All evidence
 //! expires, and a skipped producer keeps voting, so one that recovers gets its turns back.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use meterchain_types::timing::SLOT;
@@ -23,6 +23,8 @@ pub enum SkipReason {
     LateVotes,
     /// It is waiting out the backoff after a turn that failed late, took long or made too small a block.
     FailedTurns,
+    /// It has recovered, so its substitute was skipped, which returns its turns to it.
+    Returning,
     /// It did not begin its block in time, or fell silent before the block had arrived.
     Silent,
     /// No quorum was left for its block.
@@ -52,7 +54,7 @@ pub(super) enum MissingVote {
 
 #[derive(Clone, Default)]
 struct Record {
-    /// The views of the last rotation in which its vote was missing.
+    /// Its late or withheld votes for [`Reputation::blocks`], by view.
     missing_votes: VecDeque<(u64, MissingVote)>,
     /// How long its last turn lasted, until it ended or this producer gave it up.
     duration: Duration,
@@ -65,6 +67,8 @@ struct Record {
 
 pub(super) struct Reputation {
     records: Vec<Record>,
+    /// The view of each leader's latest block within the last rotation, by leader.
+    blocks: BTreeMap<usize, u64>,
     fault_bound: usize,
     usual_duration: Duration,
 }
@@ -73,6 +77,7 @@ impl Reputation {
     pub fn new(producer_count: usize, fault_bound: usize) -> Self {
         Self {
             records: vec![Record::default(); producer_count],
+            blocks: BTreeMap::new(),
             fault_bound,
             usual_duration: SLOT,
         }
@@ -82,17 +87,31 @@ impl Reputation {
         self.records.len() as u64
     }
 
-    /// A rotation has one view of each leader, so `f` leaders can make at most `f` votes late.
-    pub fn record_votes(&mut self, view: u64, find_missing: impl Fn(usize) -> Option<MissingVote>) {
+    /// Only one block of each leader counts, so `f` leaders can make at most `f` votes late.
+    pub fn record_votes(
+        &mut self,
+        view: u64,
+        leader: usize,
+        find_missing: impl Fn(usize) -> Option<MissingVote>,
+    ) {
         let rotation_length = self.get_rotation_length();
+        self.blocks.insert(leader, view);
+        (self.blocks).retain(|_, other_view| *other_view + rotation_length > view);
+        let views = BTreeSet::from_iter(self.blocks.values());
         for (index, record) in self.records.iter_mut().enumerate() {
-            record
-                .missing_votes
-                .retain(|(other_view, _)| other_view + rotation_length > view);
-            record
-                .missing_votes
-                .extend(find_missing(index).map(|vote| (view, vote)));
+            let votes = &mut record.missing_votes;
+            votes.retain(|(other_view, _)| views.contains(other_view));
+            votes.extend(find_missing(index).map(|vote| (view, vote)));
         }
+    }
+
+    /// Returns whether `index` may lead `view`, and has shown by its votes that it has caught up.
+    pub fn has_recovered(&self, index: usize, view: u64) -> bool {
+        let record = &self.records[index];
+        let missing_count = record.missing_votes.len();
+        view >= record.retry_view
+            && missing_count <= self.fault_bound
+            && self.blocks.len() > missing_count + self.fault_bound
     }
 
     pub fn record_success(&mut self, leader: usize) {

@@ -35,7 +35,10 @@ fn twenty_one_producers_follow_the_schedule_and_skip_six_dead_leaders() {
     let epoch = create_epoch(0, &indexes);
     for (index, record) in cluster.records.iter().enumerate() {
         for &(_, view) in &record.lock().proposals {
-            assert_eq!(epoch.get_leader(view).unwrap().name, create_name(index));
+            assert_eq!(
+                epoch.get_regular_leader(view).unwrap().name,
+                create_name(index)
+            );
         }
     }
 }

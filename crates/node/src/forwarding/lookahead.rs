@@ -64,7 +64,12 @@ impl Lookahead {
                 .map(|leader| leader.name)
                 == own_name
         };
-        if let Some(round) = progress.skipped_rounds.iter().rfind(is_own_turn) {
+        let rounds =
+            (0..epoch.producers.len() as u64).map(|count| progress.open_round.add_views(count));
+        let is_replaced = !rounds.into_iter().any(|round| is_own_turn(&&round));
+        if let Some(round) = (is_replaced.then_some(&progress.open_round))
+            .or(progress.skipped_rounds.iter().rfind(is_own_turn))
+        {
             self.end_round = round.add_views(2 * epoch.producers.len() as u64 + 2);
         }
         self.view_count = 0;

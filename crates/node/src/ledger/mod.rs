@@ -140,6 +140,7 @@ impl Ledger {
 
     pub async fn run(mut self, mut inputs: LedgerInputs) -> Result<Infallible, LedgerStop> {
         let mut timer = Timer::default();
+        self.publish_schedule();
         loop {
             report_progress();
             let deadline = self.run_ready_work().await?;
@@ -308,6 +309,13 @@ impl Ledger {
         if let Some(progress) = update {
             self.replays.remove_irrelevant(&progress, &self.fork_choice);
             self.services.progress.send_replace(progress);
+            self.publish_schedule();
+        }
+    }
+
+    fn publish_schedule(&self) {
+        if let Some(mesh) = &self.services.mesh {
+            (mesh.status).set_schedule(self.fork_choice.get_final_state().schedule.clone());
         }
     }
 
@@ -367,6 +375,12 @@ impl Ledger {
                     match reason {
                         DeclineReason::Behind => {
                             debug!(view = view.view, "declined to lead while catching up");
+                        }
+                        DeclineReason::OtherLeader => {
+                            debug!(
+                                view = view.view,
+                                "declined a view that the parent block gives to another leader"
+                            );
                         }
                         DeclineReason::ParentMissing => {
                             warn!(

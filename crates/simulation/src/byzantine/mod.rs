@@ -135,7 +135,10 @@ impl ByzantineProducer {
                 Ok((_, bytes)) = certificates.recv() => {
                     let certificate = Certificate::<Scheme, Digest>::decode_cfg(Bytes::from(bytes), &epoch.producers.len()).unwrap();
                     let view = certificate.view().get() + 1;
-                    let is_leader = view > current_view && epoch.get_leader(view).unwrap().name.as_str() == self.machine.name;
+                    // It also proposes in the views that it has lost to a substitute.
+                    let schedule = self.checker.lock().get_head().schedule.clone();
+                    let leaders = [epoch.get_regular_leader(view), schedule.get_leader(view)];
+                    let is_leader = view > current_view && leaders.iter().any(|leader| leader.unwrap().name.as_str() == self.machine.name);
                     if is_leader && self.style == VotingStyle::NoFinalize {
                         let vote = voter.sign_nullify(Round::new(Epoch::new(epoch.epoch), View::new(view)));
                         vote_sender.clone().send(Recipients::All, vote, true);

@@ -25,6 +25,8 @@ pub struct Rules {
     pub engine: EngineRules,
     /// Whether producers lead in the order in which the operator lists them, not in that of their keys.
     pub keeps_producer_order: bool,
+    /// Whether a substitute leads the views of a producer that has missed its turns.
+    pub has_substitutes: bool,
     /// Whether a recorded time below that of an earlier transaction makes the block invalid.
     pub has_ordered_times: bool,
     /// The tree behind the state root.
@@ -81,6 +83,7 @@ impl Rules {
         version: 1,
         engine: EngineRules::V1,
         keeps_producer_order: false,
+        has_substitutes: false,
         has_ordered_times: false,
         commitment: Commitment::Hashed,
         resources: None,
@@ -111,6 +114,7 @@ impl Rules {
         version: 2,
         engine: EngineRules::V2,
         keeps_producer_order: false,
+        has_substitutes: false,
         has_ordered_times: false,
         commitment: Commitment::Ordered,
         resources: Some(ResourceRules::V2),

@@ -33,6 +33,8 @@ pub(super) enum DeclineReason {
     Behind,
     /// The parent was not replayed within [`PARENT_TIMEOUT`].
     ParentMissing,
+    /// The schedule has changed between the last final block and the parent.
+    OtherLeader,
 }
 
 /// What the ledger must do with its [`Build`].
@@ -170,7 +172,7 @@ impl Proposer {
                 (State::Idle, Some(ProposerAction::Discard))
             }
             State::AwaitingParent(turn, draft) => {
-                poll_parent(turn, draft, fork_choice, sync_status, now)
+                poll_parent(self.public_key, turn, draft, fork_choice, sync_status, now)
             }
             State::Building(turn, schedule) if now.uptime >= schedule.seal_time => {
                 (State::Idle, Some(ProposerAction::Seal(turn.reply)))
@@ -235,6 +237,7 @@ impl Proposer {
 /// A parent that is ready always wins over the timeout, or on a network whose ledger tasks all
 /// answer slowly every leader would decline.
 fn poll_parent(
+    public_key: Option<PublicKey>,
     turn: Turn,
     draft: Option<Draft>,
     fork_choice: &ForkChoice,
@@ -256,6 +259,9 @@ fn poll_parent(
         }
         return (State::AwaitingParent(turn, draft), None);
     };
+    if (parent.schedule.get_leader(view.view)).map(|leader| leader.public_key) != public_key {
+        return decline(DeclineReason::OtherLeader);
+    }
     let schedule = Schedule::new(parent.header.slot, now);
     // A late draft keeps its slot. Another slot has another seed, so a transaction that delays the
     // grant after a draw would get a second one.
