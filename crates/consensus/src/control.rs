@@ -209,6 +209,9 @@ impl<A: Application> ControlActor<A> {
                 if epoch >= self.sender.epoch {
                     self.status.record_heartbeat(&key);
                 }
+                if let Some(index) = self.participants.position(&key) {
+                    (self.turns).update(|monitor, _| monitor.liveness.record_heartbeat(index));
+                }
             }
             Body::ClockRequest { request_time_us } => {
                 let wall_time_us = self.clocks.wall.now_us();

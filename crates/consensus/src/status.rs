@@ -407,11 +407,20 @@ impl ConsensusStatus {
         }
     }
 
-    /// Records a datagram from `key`. It does not show that the TCP connection works.
+    /// Records a datagram from `key`. It does not show that the TCP connection works, but shards that
+    /// arrive while heartbeats do not show a queue on the path, in which the TCP segments wait too.
     pub(crate) fn record_datagram(&self, key: &PublicKey) {
-        let state = self.state.lock();
-        if let Some(peer) = state.peers.get(key) {
-            self.record_bytes(peer, state.turns.as_ref().map(|(_, turns)| turns));
+        let State {
+            peers, tick, turns, ..
+        } = &mut *self.state.lock();
+        if let Some(peer) = peers.get_mut(key) {
+            if peer
+                .heartbeat_tick
+                .is_some_and(|last_tick| *tick - last_tick > 1)
+            {
+                peer.received_tick = Some(*tick);
+            }
+            self.record_bytes(peer, turns.as_ref().map(|(_, turns)| turns));
         }
     }
 

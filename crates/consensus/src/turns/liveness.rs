@@ -28,6 +28,8 @@ struct Peer {
     status_age: Duration,
     /// `None` for a producer of release 0.4.0, which reports none and sends only heartbeats.
     availability: Option<Availability>,
+    /// The heartbeats since its last status.
+    heartbeat_count: u8,
 }
 
 pub(crate) struct Liveness {
@@ -55,15 +57,22 @@ impl Liveness {
     }
 
     pub fn record_closed_connection(&mut self, index: usize) {
-        self.peers[index] = Peer {
-            silence: Duration::MAX,
-            ..Peer::default()
-        };
+        let peer = &mut self.peers[index];
+        peer.silence = Duration::MAX;
+        peer.availability = peer.availability.and(Some(Availability::Ready));
+    }
+
+    /// Two heartbeats without a status between them show that `index` runs release 0.4.0.
+    pub fn record_heartbeat(&mut self, index: usize) {
+        let peer = &mut self.peers[index];
+        peer.heartbeat_count = peer.heartbeat_count.saturating_add(1);
+        peer.availability.take_if(|_| peer.heartbeat_count >= 2);
     }
 
     pub fn record_availability(&mut self, index: usize, availability: Availability) {
         let peer = &mut self.peers[index];
         (peer.availability, peer.status_age) = (Some(availability), Duration::ZERO);
+        peer.heartbeat_count = 0;
     }
 
     pub(super) fn is_silent(&self, index: usize) -> bool {

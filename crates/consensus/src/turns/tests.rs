@@ -204,11 +204,20 @@ fn leader_of_release_0_4_may_be_silent_between_its_heartbeats_but_gets_no_long_v
         (vec![], (1_000, SkipReason::Declined)),
     ] {
         let mut fixture = Fixture::new();
-        fixture.monitor.liveness.record_closed_connection(0);
-        fixture.monitor.liveness.record_bytes(0);
+        (0..2).for_each(|_| fixture.monitor.liveness.record_heartbeat(0));
         fixture.silent_indexes = silent_indexes;
         assert_eq!(fixture.wait_for_expiry(), expected);
     }
+}
+
+#[test]
+fn leader_that_reconnects_keeps_its_view_before_its_next_status_arrives() {
+    let mut fixture = Fixture::new();
+    fixture.monitor.liveness.record_closed_connection(0);
+    fixture.monitor.liveness.record_bytes(0);
+    fixture.monitor.liveness.record_heartbeat(0);
+    fixture.has_backlog = true;
+    assert_eq!(fixture.wait_for_expiry().1, SkipReason::Timeout);
 }
 
 #[test]
