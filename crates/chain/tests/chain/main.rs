@@ -14,6 +14,7 @@ mod draw_limits;
 mod drawn_runs;
 mod fair_draws;
 mod formats;
+mod generated_blocks;
 mod genesis;
 mod history;
 mod honest_blocks;
