@@ -51,6 +51,11 @@ impl TransactionVerifier {
         }
     }
 
+    /// Returns the pool that it uses.
+    pub fn get_workers(&self) -> &WorkerPool {
+        &self.workers
+    }
+
     /// Returns how many threads a large input occupies.
     pub fn thread_count(&self) -> usize {
         self.thread_count

@@ -19,6 +19,10 @@ pub struct Estimate {
     pub cost_ns: u64,
 }
 
+/// Identifies a sender's flow within one [`FairQueue`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct FlowId(usize);
+
 /// Returns the item whose sender will have used the least once that item has run. Ties go to the
 /// lower rank, and each sender's items stay in order.
 pub struct FairQueue<T> {
@@ -32,6 +36,7 @@ pub struct FairQueue<T> {
 /// One sender's usage and linked list of items.
 struct Flow {
     used_ns: u64,
+    item_count: usize,
     /// The indexes of the first and the last item.
     ends: Option<(usize, usize)>,
     /// The `finish_ns` of its entry in `heads`. Entries with another value are obsolete.
@@ -74,20 +79,43 @@ impl<T> FairQueue<T> {
         self.items.into_iter().map(|(_, item)| item.value)
     }
 
-    /// Appends `value` to the items of `sender`.
-    pub fn push(&mut self, sender: Name, estimate: Estimate, rank: u64, value: T) {
-        let Estimate {
-            initial_ns,
-            cost_ns,
-        } = estimate;
-        let flow_index = *self.flow_indexes.entry(sender).or_insert_with(|| {
+    /// Returns the flow of `sender`. A new one starts with the usage `initial_ns`.
+    pub fn open_flow(&mut self, sender: Name, initial_ns: u64) -> FlowId {
+        FlowId(*self.flow_indexes.entry(sender).or_insert_with(|| {
             self.flows.push(Flow {
                 used_ns: initial_ns,
+                item_count: 0,
                 ends: None,
                 head_ns: 0,
             });
             self.flows.len() - 1
-        });
+        }))
+    }
+
+    /// Returns the number of items in a flow.
+    pub fn get_flow_length(&self, FlowId(flow_index): FlowId) -> usize {
+        self.flows[flow_index].item_count
+    }
+
+    /// Returns the usage of a flow so far.
+    pub fn get_used_ns(&self, FlowId(flow_index): FlowId) -> u64 {
+        self.flows[flow_index].used_ns
+    }
+
+    /// Returns the first item of a flow.
+    pub fn peek_flow(&self, FlowId(flow_index): FlowId) -> Option<&T> {
+        Some(&self.items[self.flows[flow_index].ends?.0].value)
+    }
+
+    /// Appends `value` to the items of `sender`.
+    pub fn push(&mut self, sender: Name, estimate: Estimate, rank: u64, value: T) {
+        let flow = self.open_flow(sender, estimate.initial_ns);
+        self.push_to_flow(flow, estimate.cost_ns, rank, value);
+    }
+
+    /// Appends `value`, which is expected to cost `cost_ns`, to a flow.
+    pub fn push_to_flow(&mut self, FlowId(flow_index): FlowId, cost_ns: u64, rank: u64, value: T) {
+        self.flows[flow_index].item_count += 1;
         let index = self.items.insert(Item {
             value,
             cost_ns,
@@ -105,9 +133,8 @@ impl<T> FairQueue<T> {
         }
     }
 
-    /// Undoes the latest removal of an item of `sender`.
-    pub fn restore_item(&mut self, sender: &Name, cost_ns: u64, value: T) {
-        let flow_index = self.flow_indexes[sender];
+    /// Undoes the latest removal of an item of a flow.
+    pub fn restore_item(&mut self, FlowId(flow_index): FlowId, cost_ns: u64, value: T) {
         let flow = &mut self.flows[flow_index];
         let previous_ends = flow.ends;
         let index = self.items.insert(Item {
@@ -116,6 +143,7 @@ impl<T> FairQueue<T> {
             rank: 0,
             next_index: previous_ends.map(|(first_index, _)| first_index),
         });
+        flow.item_count += 1;
         flow.used_ns = flow.used_ns.saturating_sub(cost_ns);
         flow.ends = Some((
             index,
@@ -128,16 +156,24 @@ impl<T> FairQueue<T> {
     /// its cost to that usage.
     pub fn pop_if(&mut self, predicate: impl FnOnce(&T, u64) -> bool) -> Option<T> {
         let head = self.update_first_head()?;
-        let flow = &mut self.flows[head.flow_index];
-        let (first_index, last_index) = flow.ends?;
-        if !predicate(&self.items[first_index].value, flow.used_ns) {
+        let flow = FlowId(head.flow_index);
+        if !predicate(self.peek_flow(flow)?, self.get_used_ns(flow)) {
             return None;
         }
-        let item = self.items.remove(first_index);
-        flow.used_ns = head.finish_ns;
-        flow.ends = item.next_index.map(|next_index| (next_index, last_index));
+        let value = self.pop_flow(flow);
         self.heads.pop();
         self.push_head(head.flow_index);
+        value
+    }
+
+    /// Removes the first item of a flow out of turn, and adds its cost to the flow's usage.
+    pub fn pop_flow(&mut self, FlowId(flow_index): FlowId) -> Option<T> {
+        let flow = &mut self.flows[flow_index];
+        let (first_index, last_index) = flow.ends?;
+        let item = self.items.remove(first_index);
+        flow.item_count -= 1;
+        flow.used_ns = flow.used_ns.saturating_add(item.cost_ns);
+        flow.ends = item.next_index.map(|next_index| (next_index, last_index));
         Some(item.value)
     }
 
@@ -146,16 +182,14 @@ impl<T> FairQueue<T> {
         self.pop_if(|_, _| true)
     }
 
-    /// Replaces `estimated_ns`, the cost of a removed item of `sender`, with `actual_ns`.
-    pub fn correct_cost(&mut self, sender: &Name, estimated_ns: u64, actual_ns: u64) {
-        if let Some(&index) = self.flow_indexes.get(sender) {
-            let used_ns = &mut self.flows[index].used_ns;
-            *used_ns = used_ns
-                .saturating_add(actual_ns)
-                .saturating_sub(estimated_ns);
-            if estimated_ns.saturating_sub(actual_ns) >= MIN_PROMOTION_NS {
-                self.push_head(index);
-            }
+    /// Replaces `estimated_ns`, the cost of a removed item of a flow, with `actual_ns`.
+    pub fn correct_cost(&mut self, FlowId(flow_index): FlowId, estimated_ns: u64, actual_ns: u64) {
+        let used_ns = &mut self.flows[flow_index].used_ns;
+        *used_ns = used_ns
+            .saturating_add(actual_ns)
+            .saturating_sub(estimated_ns);
+        if estimated_ns.saturating_sub(actual_ns) >= MIN_PROMOTION_NS {
+            self.push_head(flow_index);
         }
     }
 
@@ -196,6 +230,8 @@ impl<T> FairQueue<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const FIRST_FLOW: FlowId = FlowId(0);
 
     fn push_item(
         queue: &mut FairQueue<usize>,
@@ -239,7 +275,7 @@ mod tests {
     fn corrected_cost_moves_a_sender_behind_the_others() {
         let mut queue = create_queue(&[("a", 1), ("a", 1), ("b", 10), ("b", 10)]);
         assert_eq!(queue.pop(), Some(0));
-        queue.correct_cost(&"a".parse().unwrap(), 1, 15);
+        queue.correct_cost(FIRST_FLOW, 1, 15);
         assert_eq!(drain_queue(&mut queue), [2, 1, 3]);
     }
 
@@ -247,8 +283,16 @@ mod tests {
     fn overestimated_sender_moves_ahead_again() {
         let mut queue = create_queue(&[("a", 2_000_000), ("a", 2_000_000), ("b", 3_000_000)]);
         assert_eq!(queue.pop(), Some(0));
-        queue.correct_cost(&"a".parse().unwrap(), 2_000_000, 10_000);
+        queue.correct_cost(FIRST_FLOW, 2_000_000, 10_000);
         assert_eq!(drain_queue(&mut queue), [1, 2]);
+    }
+
+    #[test]
+    fn item_that_leaves_out_of_turn_counts_as_usage() {
+        let mut queue = create_queue(&[("a", 6), ("a", 6), ("b", 10)]);
+        assert_eq!(queue.pop_flow(FIRST_FLOW), Some(0));
+        assert_eq!(queue.get_flow_length(FIRST_FLOW), 1);
+        assert_eq!(drain_queue(&mut queue), [2, 1]);
     }
 
     #[test]
@@ -256,7 +300,7 @@ mod tests {
         let mut queue = create_queue(&[("a", 1), ("a", 1), ("a", 1), ("b", 10)]);
         assert_eq!([queue.pop(), queue.pop()], [Some(0), Some(1)]);
         for value in [1, 0] {
-            queue.restore_item(&"a".parse().unwrap(), 1, value);
+            queue.restore_item(FIRST_FLOW, 1, value);
         }
         assert_eq!(drain_queue(&mut queue), [0, 1, 2, 3]);
     }

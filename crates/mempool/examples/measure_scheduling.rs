@@ -25,6 +25,7 @@ fn main() {
     let chain = TestChain::new(&genesis);
     let candidates = Vec::from_iter((0..SENDER_COUNT).map(|index| Candidate {
         is_deployment: false,
+        is_overdue: false,
         transaction: chain.sign_roll(&format!("player{index}")),
         holder: format!("p{}", index / 50 % 21).parse().unwrap(),
     }));
@@ -44,7 +45,8 @@ fn main() {
         for arrivals in candidates.chunks(ARRIVAL_COUNT).map(<[_]>::to_vec) {
             measure_call(&mut times_ns[0], || scheduler.push_candidates(arrivals));
             while let Some(batch) = measure_call(&mut times_ns[1], || scheduler.take_batch(&room)) {
-                let executed = batch.execute(&mut builder, room.time_until_seal, |_| false);
+                let executed =
+                    batch.execute(&mut builder, room.time_until_seal, |_| false, || false);
                 measure_call(&mut times_ns[2], || {
                     scheduler.settle_batch(executed.unwrap(), 0.0)
                 });

@@ -244,6 +244,7 @@ impl Mempool {
     /// Returns `transaction`, which the pool of `holder` has, as a candidate for this node's block.
     pub fn create_candidate(&self, transaction: SignedTransaction, holder: Name) -> Candidate {
         Candidate {
+            is_overdue: false,
             is_deployment: self.is_permitted_deployment(&transaction),
             transaction,
             holder,

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use meterchain_chain::{BlockBuilder, BlockUsage, RunReport, RunStatus, TrialLimit};
+use meterchain_chain::{BlockBuilder, BlockUsage, RunCost, RunReport, RunStatus, TrialLimit};
 use meterchain_types::{LocalFault, Name, Outcome, ResourceCost, SignedTransaction};
 
 use super::limits::{LIGHT_LIMIT, Reputation, compute_heavy_limit};
-use super::{Queue, RemainingBudget, Share};
+use super::{Queue, Share};
 use crate::cost::{MAX_LIGHT_COST_NS, compute_cost_ns};
+use crate::fair_queue::FlowId;
 
 /// A transaction that is offered to the block.
 #[derive(Clone, Debug)]
@@ -19,10 +20,18 @@ pub struct Candidate {
     pub holder: Name,
     /// Whether it is a deployment whose sender has the right to deploy.
     pub is_deployment: bool,
+    /// Whether its holder has had it for several blocks.
+    pub is_overdue: bool,
 }
 
 pub(super) struct Item {
     pub candidate: Candidate,
+    /// Its sender's flow in its queue.
+    pub flow: FlowId,
+    /// The number of candidates that were queued before it.
+    pub arrival_index: u64,
+    /// The part of the block that its run is counted in. It is set when the item leaves its queue.
+    pub share: Share,
     /// What its sender's usage in its queue counts for it, until a run replaces that.
     pub estimate_ns: u64,
     /// The number of its runs that ended at a page miss.
@@ -32,7 +41,6 @@ pub(super) struct Item {
 /// Candidates of one queue, to be run in one call of the builder.
 pub struct Batch {
     pub(super) queue: Queue,
-    pub(super) share: Share,
     pub(super) reputation: Reputation,
     /// See [`TrialLimit::assumes_slowest_code`]. It is set for `slow_contracts` in any case.
     pub(super) assumes_slowest_code: bool,
@@ -43,6 +51,8 @@ pub struct Batch {
     pub(super) max_read_count: u64,
     pub(super) start_share: f64,
     pub(super) items: Vec<Item>,
+    /// Those of `items`.
+    transactions: Vec<SignedTransaction>,
 }
 
 /// One run, with the facts of its entry that the accounts need.
@@ -59,25 +69,22 @@ pub struct ExecutedBatch {
     pub(super) runs: Vec<Run>,
     /// Whether the runs could use all the fuel that the block had left.
     pub(super) is_limited_by_budget: bool,
+    /// The real time of the whole batch, if the caller has measured it.
+    pub(super) elapsed: Option<Duration>,
 }
 
 impl Batch {
-    pub(super) fn new(
-        queue: Queue,
-        share: Share,
-        max_read_count: u64,
-        room: &RemainingBudget,
-        items: Vec<Item>,
-    ) -> Self {
+    pub(super) fn new(queue: Queue, max_read_count: u64, items: Vec<Item>) -> Self {
+        let transactions = items.iter().map(|item| item.candidate.transaction.clone());
         Self {
             queue,
-            share,
+            transactions: transactions.collect(),
             reputation: Reputation::default(),
             assumes_slowest_code: false,
             slow_contracts: BTreeSet::new(),
             are_limited_contracts_slow: false,
             max_read_count,
-            start_share: room.used_share,
+            start_share: 0.0,
             items,
         }
     }
@@ -87,13 +94,14 @@ impl Batch {
         self.items.iter().map(|item| &item.candidate)
     }
 
-    /// Runs the candidates until `should_stop` returns true or a run
-    /// overruns. It needs no access to the scheduler, so it can be called on another thread.
+    /// Runs the candidates until a run overruns, the runs cost twice their estimate, or a condition
+    /// holds. [`BlockBuilder::execute_within`] explains the two conditions.
     pub fn execute(
         mut self,
         builder: &mut BlockBuilder,
         time_until_seal: Duration,
-        mut should_stop: impl FnMut(BlockUsage) -> bool,
+        mut is_limit_reached: impl FnMut(BlockUsage) -> bool,
+        is_late: impl FnMut() -> bool,
     ) -> Result<ExecutedBatch, LocalFault> {
         let remaining_fuel = builder.get_usage().remaining_fuel;
         let limit = match self.queue {
@@ -112,14 +120,20 @@ impl Batch {
                 std::mem::take(&mut self.slow_contracts),
                 self.are_limited_contracts_slow,
             );
-            let (transactions, mut read_count) = (self.order_transactions(builder), 0);
-            let report = builder.execute_until(&transactions, limit, |usage, cost| {
+            let estimate_ns: u64 = self.items.iter().map(|item| item.estimate_ns).sum();
+            let (mut read_count, mut total_ns) = (0, 0);
+            let is_limit_reached = |usage, cost: RunCost| {
+                let cost_ns = compute_cost_ns(cost, 0);
                 read_count += cost.started_read_count;
-                should_stop(usage)
-                    || compute_cost_ns(cost, 0) >= MAX_LIGHT_COST_NS
+                total_ns += cost_ns;
+                is_limit_reached(usage)
+                    || cost_ns >= MAX_LIGHT_COST_NS
+                    || total_ns >= 2 * estimate_ns + MAX_LIGHT_COST_NS
                     || read_count >= self.max_read_count
-            })?;
-            reached_count = transactions.len() - report.remaining.len();
+            };
+            let report =
+                builder.execute_within(&self.transactions, limit, is_limit_reached, is_late)?;
+            reached_count = self.transactions.len() - report.remaining.len();
             let mut entries = report.entries.iter();
             runs.extend(report.runs.into_iter().map(|report| {
                 let entry = (report.status == RunStatus::Included).then(|| entries.next());
@@ -138,25 +152,27 @@ impl Batch {
             reached_count,
             runs,
             is_limited_by_budget: limit.is_some_and(|limit| limit.fuel == remaining_fuel),
+            elapsed: None,
         })
-    }
-
-    /// Puts the candidates in the order that suits `builder`, and returns their transactions.
-    fn order_transactions(&mut self, builder: &BlockBuilder) -> Vec<SignedTransaction> {
-        let transactions = self.items.iter().map(|item| &item.candidate.transaction);
-        if let Some(order) = builder.space_senders(transactions) {
-            let mut items: Vec<_> = self.items.drain(..).map(Some).collect();
-            self.items
-                .extend(order.into_iter().filter_map(|index| items[index].take()));
-        }
-        let candidates = self.iter_candidates();
-        candidates
-            .map(|candidate| candidate.transaction.clone())
-            .collect()
     }
 }
 
 impl ExecutedBatch {
+    /// Adds the real time of the batch, which shows how many of its runs overlapped.
+    #[must_use]
+    pub fn with_elapsed(self, elapsed: Duration) -> Self {
+        let elapsed = Some(elapsed);
+        Self { elapsed, ..self }
+    }
+
+    /// Returns whether all candidates have run without the disk and without an overrun.
+    pub(super) fn is_as_planned(&self) -> bool {
+        self.reached_count == self.batch.items.len()
+            && (self.runs.iter()).all(|run| {
+                run.cost_ns < MAX_LIGHT_COST_NS && run.report.cost.started_read_count == 0
+            })
+    }
+
     /// Returns every run, in order.
     pub fn iter_runs(&self) -> impl Iterator<Item = &RunReport> {
         self.runs.iter().map(|run| &run.report)

@@ -2,34 +2,43 @@
 //!
 //! A candidate that this block will not run is dropped, and its holder offers it to the next leader.
 
+mod backlog;
 mod batch;
 mod limits;
+mod lookahead;
 mod parking;
+mod queues;
+mod settlement;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
 use ahash::{HashMap, HashSet};
-use meterchain_chain::{AbandonReason, RunStatus};
 use meterchain_types::Name;
 use meterchain_types::timing::STEP_TIME;
 
+use self::batch::Item;
 pub use self::batch::{Batch, Candidate, ExecutedBatch};
-use self::batch::{Item, Run};
 use self::limits::{
     Reputation, UNLIMITED_TIME_UNTIL_SEAL, compute_heavy_limit, has_time_for_suspect,
     may_await_parent,
 };
-use self::parking::{DiskWaitQueue, MAX_PARK_COUNT};
+pub use self::lookahead::Scheduler;
+use self::parking::DiskWaitQueue;
+use self::queues::Queues;
 use crate::cost::{
-    ActionKey, Charge, CostClass, CostLedger, Costs, Forecast, Group, Lane, MAX_LIGHT_COST_NS,
-    MIN_RECORDED_NS, compute_byte_cost_ns, get_action_key,
+    ActionKey, CostClass, CostLedger, Costs, Group, Lane, compute_byte_cost_ns, get_action_key,
 };
-use crate::fair_queue::FairQueue;
 
-const MAX_BATCH_COUNT: usize = 1_024;
+/// The most candidates in a batch for each executing thread, and in all.
+const MAX_BATCH_COUNT_PER_THREAD: usize = 1_024;
+const MAX_BATCH_COUNT: usize = 4_096;
+/// Senders with a backlog get their part of a batch after each group of this many in the fair order.
+const INTERLEAVING_PERIOD: usize = 32;
 /// A sender's light runs beyond this usage count as [`Share::Excess`].
 const SENDER_SHARE_NS: u64 = 25_000_000;
-/// The limit of [`Share::Heavy`], [`Share::Excess`], the uncharged lane and overruns together, in time
+/// The limit of [`Share::Heavy`], [`Share::Excess`], the uncharged lane and overruns together, in real time
 /// and as a fraction of the block's budgets. Voters at half of the leader's speed finish in time.
 const MAX_RESTRICTED_NS: u64 = 200_000_000;
 const MAX_RESTRICTED_FRACTION: f64 = 0.5;
@@ -99,7 +108,7 @@ impl Queue {
     }
 }
 
-/// The part of the block that a batch is counted in: that of its [`Queue`], or `Excess`.
+/// The part of the block that a run is counted in: that of its [`Queue`], or `Excess`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Share {
     Proven,
@@ -112,13 +121,16 @@ enum Share {
 }
 
 /// The candidates for one block, and what each sender and lane has used of it.
-pub struct Scheduler {
+struct Selector {
     ledger: CostLedger,
     queues: Queues,
     parking_lot: DiskWaitQueue,
-    /// The time of the latest [`Self::take_batch`].
+    /// The threads that execute a batch, and how many of them the latest full one kept busy.
+    thread_count: usize,
+    parallelism: f64,
+    /// The time of the latest [`Self::select_batch`].
     time_until_seal: Duration,
-    /// By [`Share`].
+    /// By [`Share`]. Runs that overlap divide their time between them.
     used_ns: [u64; 6],
     used_fractions: [f64; 6],
     /// The cost of the abandoned runs of [`Queue::Uncharged`], which `used_ns` omits.
@@ -142,63 +154,14 @@ pub struct Scheduler {
     has_started_early: bool,
 }
 
-#[derive(Default)]
-struct Queues {
-    items: [FairQueue<Item>; Queue::ALL.len()],
-    /// The candidates so far from each producer. Producers take turns among equal candidates.
-    holder_counts: HashMap<Name, u64>,
-}
-
-impl Queues {
-    fn push_candidate(&mut self, costs: &Costs, lane: Lane, candidate: Candidate) {
-        let forecast = costs.accounts.get_forecast(&candidate.transaction);
-        let queue = match lane {
-            Lane::Light if forecast.standing == CostClass::Proven => Queue::Proven,
-            Lane::Light => Queue::Unproven,
-            Lane::Heavy => Queue::Heavy,
-            Lane::Uncharged => match Lane::classify_size(&candidate.transaction) {
-                Lane::Light => Queue::Uncharged,
-                _ => Queue::UnchargedHeavy,
-            },
-        };
-        self.push_to_queue(costs, queue, forecast, candidate);
-    }
-
-    fn push_uncharged_heavy(&mut self, costs: &Costs, candidate: Candidate) {
-        let forecast = costs.accounts.get_forecast(&candidate.transaction);
-        self.push_to_queue(costs, Queue::UnchargedHeavy, forecast, candidate);
-    }
-
-    fn push_to_queue(
-        &mut self,
-        costs: &Costs,
-        queue: Queue,
-        forecast: Forecast,
-        candidate: Candidate,
-    ) {
-        if costs.stall_debts.is_postponed(&candidate.transaction) {
-            return;
-        }
-        let estimate = forecast.estimate_cost(&candidate.transaction, queue.get_lane(), costs.slot);
-        let sender = candidate.transaction.sender;
-        let rank = self.holder_counts.entry(candidate.holder).or_default();
-        *rank += 1;
-        let item = Item {
-            candidate,
-            estimate_ns: estimate.cost_ns,
-            park_count: 0,
-        };
-        self.items[queue as usize].push(sender, estimate, *rank, item);
-    }
-}
-
-impl Scheduler {
-    /// Starts a block, whose runs are ordered by `ledger` and booked to it.
-    pub fn new(ledger: CostLedger) -> Self {
+impl Selector {
+    fn new(ledger: CostLedger) -> Self {
         Self {
             ledger,
             queues: Queues::default(),
             parking_lot: DiskWaitQueue::default(),
+            thread_count: 1,
+            parallelism: 1.0,
             time_until_seal: Duration::ZERO,
             used_ns: Default::default(),
             used_fractions: Default::default(),
@@ -215,24 +178,12 @@ impl Scheduler {
         }
     }
 
-    /// Returns the number of waiting candidates in `lane`, without the parked ones.
-    pub fn get_queued_count(&self, lane: Lane) -> usize {
-        let queues = Queue::ALL.into_iter().zip(&self.queues.items);
-        (queues.filter(|(queue, _)| queue.get_lane() == lane))
-            .map(|(_, items)| items.get_item_count())
-            .sum()
-    }
-
-    /// Returns whether candidates wait for the disk or the parent, so that [`Self::take_batch`] is worth calling
-    /// again after a millisecond or two.
-    pub fn has_delayed_candidates(&self) -> bool {
+    fn has_delayed_candidates(&self) -> bool {
         self.parking_lot.get_read_count() > 0
-            || self.is_awaiting_parent && self.get_queued_count(Lane::Heavy) > 0
+            || self.is_awaiting_parent && self.queues.count_lane(Lane::Heavy) > 0
     }
 
-    /// Returns the fuel that a block with a budget of `initial_fuel` must leave in the bucket for a
-    /// heavy run that did not fit: what earlier blocks have left, and the heavy lane's unused share.
-    pub fn get_reserved_fuel(&self, initial_fuel: u64, fuel_per_slot: u64) -> u64 {
+    fn get_reserved_fuel(&self, initial_fuel: u64, fuel_per_slot: u64) -> u64 {
         let light_fuel = fuel_per_slot - fuel_per_slot / MIN_SHARE_DIVISOR;
         match self.is_out_of_fuel {
             true => initial_fuel.saturating_sub(light_fuel + self.heavy_fuel),
@@ -240,30 +191,20 @@ impl Scheduler {
         }
     }
 
-    /// Queues each of `candidates` in its lane.
-    pub fn push_candidates(&mut self, candidates: impl IntoIterator<Item = Candidate>) {
+    fn push_candidates(&mut self, candidates: Vec<Candidate>) {
         let costs = self.ledger.read_costs();
-        for candidate in candidates {
-            let lane = costs.select_lane(&candidate.transaction);
-            self.queues.push_candidate(&costs, lane, candidate);
-        }
+        (self.queues).push_candidates(&costs, candidates, self.thread_count > 1);
     }
 
-    /// Queues the waiting candidates of `other`, whose block was discarded.
-    pub fn inherit_candidates(&mut self, other: Self) {
-        let queued = (other.queues.items.into_iter())
-            .flat_map(|mut items| std::iter::from_fn(move || items.pop()));
-        let items = other.parking_lot.into_items().chain(queued);
-        self.push_candidates(items.map(|item| item.candidate));
+    fn take_candidates(&mut self) -> Vec<Candidate> {
+        let parked = std::mem::take(&mut self.parking_lot).into_items();
+        let items = parked.chain(std::mem::take(&mut self.queues).into_items());
+        items.map(|item| item.candidate).collect()
     }
 
-    /// Returns what to run now, if anything. Batches go to [`Self::settle_batch`] in the same order.
-    pub fn take_batch(&mut self, room: &RemainingBudget) -> Option<Batch> {
-        self.time_until_seal = room.time_until_seal;
-        self.is_awaiting_parent = !room.is_parent_final && may_await_parent(room.time_until_seal);
-        self.has_started_early |=
-            room.is_parent_final && room.time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL;
-        let mut batch = self.select_batch(room)?;
+    /// Sets the fields of `batch` that depend on the time at which it starts.
+    fn prepare_start(&self, batch: &mut Batch, room: &RemainingBudget) {
+        batch.start_share = room.used_share;
         let debts = &self.ledger.read_costs().stall_debts;
         let is_slot_start =
             batch.queue == Queue::Heavy && room.time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL;
@@ -271,10 +212,13 @@ impl Scheduler {
         let is_proven = batch.queue == Queue::Proven;
         batch.assumes_slowest_code = debts.is_group_slow(Group::Unlimited, is_proven);
         batch.are_limited_contracts_slow = debts.is_group_slow(Group::All, is_proven);
-        Some(batch)
     }
 
     fn select_batch(&mut self, room: &RemainingBudget) -> Option<Batch> {
+        self.time_until_seal = room.time_until_seal;
+        self.is_awaiting_parent = !room.is_parent_final && may_await_parent(room.time_until_seal);
+        self.has_started_early |=
+            room.is_parent_final && room.time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL;
         if let Some(batch) = self.take_parked_batch(room) {
             return Some(batch);
         }
@@ -333,21 +277,20 @@ impl Scheduler {
 
     fn take_parked_batch(&mut self, room: &RemainingBudget) -> Option<Batch> {
         let due = self.parking_lot.take_due(room.time_until_seal);
-        let (queue, share) = due
-            .first()
-            .map(|(parked, _)| (parked.queue, parked.share))?;
+        let queue = due.first()?.0.queue;
         let mut costs = self.ledger.write_costs();
         let items = due.into_iter().map(|(parked, disk_ns)| {
-            let sender = parked.item.candidate.transaction.sender;
-            costs.accounts.record_disk_time(sender, disk_ns);
-            self.queues.items[queue as usize].correct_cost(&sender, 0, disk_ns);
-            self.used_ns[share as usize] += disk_ns;
-            parked.item
+            let item = parked.item;
+            (costs.accounts).record_disk_time(item.candidate.transaction.sender, disk_ns);
+            self.queues.items[queue as usize].correct_cost(item.flow, 0, disk_ns);
+            self.used_ns[item.share as usize] += disk_ns;
+            item
         });
-        let items = items.collect();
-        Some(Batch::new(queue, share, MAX_PROVEN_READ_COUNT, room, items))
+        Some(Batch::new(queue, MAX_PROVEN_READ_COUNT, items.collect()))
     }
 
+    /// Takes about a step's candidates of `share` in the fair order, and between them those of the
+    /// senders with a backlog.
     fn take_light_batch(
         &mut self,
         queue: Queue,
@@ -359,50 +302,78 @@ impl Scheduler {
             _ => MAX_READ_COUNT,
         }
         .saturating_sub(self.parking_lot.get_read_count());
-        let (costs, is_exhausted) = (self.ledger.read_costs(), self.is_exhausted(share));
+        if max_read_count == 0 {
+            return None;
+        }
+        let ledger = self.ledger.clone();
+        let (costs, is_exhausted) = (ledger.read_costs(), self.is_exhausted(share));
         let is_in_share =
             |_: &Item, used_ns| (used_ns > SENDER_SHARE_NS) == (share == Share::Excess);
-        let exceeds_long_run_limit =
-            share != Share::Excess && self.long_runs_ns >= MAX_LONG_RUNS_NS;
-        let (mut items, mut batch_ns) = (Vec::new(), 0);
-        while max_read_count > 0
-            && items.len() < MAX_BATCH_COUNT
-            && batch_ns < STEP_TIME.as_nanos() as u64
-            && let Some(item) = self.queues.items[queue as usize].pop_if(is_in_share)
-        {
-            if is_exhausted {
-                continue;
-            }
-            // Only long runs in this block can have changed the standing of a proven candidate.
-            if queue == Queue::Proven && self.overrun_ns == 0 && !exceeds_long_run_limit {
-                batch_ns += item.estimate_ns;
-                items.push(item);
-                continue;
-            }
-            let transaction = &item.candidate.transaction;
-            let forecast = costs.accounts.get_forecast(transaction);
-            let action_overrun_ns = self.action_overrun_ns.get(&get_action_key(transaction));
-            let is_light = match forecast.standing {
-                CostClass::Proven => action_overrun_ns.is_none_or(|time| *time < MAX_OVERRUN_NS),
-                CostClass::Unproven => self.included_overrun_ns < MAX_OVERRUN_NS,
-                CostClass::Suspect => {
-                    self.overrun_ns < MAX_SUSPECT_OVERRUN_NS
-                        && !self.is_awaiting_parent
-                        && has_time_for_suspect(room.time_until_seal)
+        let max_count = MAX_BATCH_COUNT.min(MAX_BATCH_COUNT_PER_THREAD * self.thread_count);
+        let max_ns = STEP_TIME.mul_f64(self.parallelism).as_nanos() as u64;
+        // The last step is left to the fair order, since what it does not reach waits for a slot.
+        let is_interleaved = queue == Queue::Proven && room.time_until_seal > STEP_TIME;
+        let (mut items, mut batch_ns, mut fair_ns) = (Vec::new(), 0, 0);
+        let (mut backlog_turn, mut is_drained) = (None, false);
+        while !is_drained && items.len() < max_count && batch_ns < max_ns {
+            let group_end = max_count.min(items.len() + INTERLEAVING_PERIOD);
+            while items.len() < group_end && batch_ns < max_ns {
+                let Some(item) = self.queues.items[queue as usize].pop_if(is_in_share) else {
+                    is_drained = true;
+                    break;
+                };
+                if !is_exhausted {
+                    let item = Item { share, ..item };
+                    let cost_ns = self.add_light_item(&costs, queue, item, &mut items);
+                    (batch_ns, fair_ns) = (batch_ns + cost_ns, fair_ns + cost_ns);
                 }
-            };
-            if is_light
-                && !(exceeds_long_run_limit && forecast.sender_used_ns >= FREQUENT_SENDER_NS)
-            {
-                batch_ns += forecast.light_cost_ns;
-                items.push(item);
-            } else {
-                let sender = &transaction.sender;
-                self.queues.items[queue as usize].correct_cost(sender, item.estimate_ns, 0);
-                (self.queues).push_candidate(&costs, Lane::Heavy, item.candidate);
+            }
+            if is_interleaved && fair_ns > 0 {
+                let has_excess_time = !self.is_exhausted(Share::Excess);
+                let turn = backlog_turn.get_or_insert_with(|| {
+                    (self.queues).start_backlog_turn(self.thread_count, has_excess_time)
+                });
+                for item in self.queues.take_backlog(turn, fair_ns) {
+                    batch_ns += self.add_light_item(&costs, queue, item, &mut items);
+                }
             }
         }
-        (!items.is_empty()).then(|| Batch::new(queue, share, max_read_count, room, items))
+        (!items.is_empty()).then(|| Batch::new(queue, max_read_count, items))
+    }
+
+    /// Appends `item` to `items` and returns its estimate, or else moves it to the heavy lane.
+    fn add_light_item(
+        &mut self,
+        costs: &Costs,
+        queue: Queue,
+        item: Item,
+        items: &mut Vec<Item>,
+    ) -> u64 {
+        let exceeds_long_run_limit =
+            item.share != Share::Excess && self.long_runs_ns >= MAX_LONG_RUNS_NS;
+        // Only long runs in this block can have changed the standing of a proven candidate.
+        if queue == Queue::Proven && self.overrun_ns == 0 && !exceeds_long_run_limit {
+            return items.push_mut(item).estimate_ns;
+        }
+        let transaction = &item.candidate.transaction;
+        let forecast = costs.accounts.get_forecast(transaction);
+        let action_overrun_ns = self.action_overrun_ns.get(&get_action_key(transaction));
+        let is_light = match forecast.standing {
+            CostClass::Proven => action_overrun_ns.is_none_or(|time| *time < MAX_OVERRUN_NS),
+            CostClass::Unproven => self.included_overrun_ns < MAX_OVERRUN_NS,
+            CostClass::Suspect => {
+                self.overrun_ns < MAX_SUSPECT_OVERRUN_NS
+                    && !self.is_awaiting_parent
+                    && has_time_for_suspect(self.time_until_seal)
+            }
+        };
+        if is_light && !(exceeds_long_run_limit && forecast.sender_used_ns >= FREQUENT_SENDER_NS) {
+            items.push(item);
+            return forecast.light_cost_ns;
+        }
+        self.queues.items[queue as usize].correct_cost(item.flow, item.estimate_ns, 0);
+        (self.queues).push_candidate(costs, Lane::Heavy, item.candidate);
+        0
     }
 
     /// A sender's past rejections do not bound its next one, so each call starts with a light run.
@@ -422,7 +393,8 @@ impl Scheduler {
             let forecast = costs.accounts.get_forecast(&item.candidate.transaction);
             if forecast.standing != CostClass::Suspect || has_time_for_suspect(room.time_until_seal)
             {
-                return Some(Batch::new(queue, share, max_read_count, room, vec![item]));
+                let items = vec![Item { share, ..item }];
+                return Some(Batch::new(queue, max_read_count, items));
             }
             self.queues.push_uncharged_heavy(&costs, item.candidate);
         }
@@ -465,131 +437,18 @@ impl Scheduler {
                 && let Some(senders) = self.rejected_senders.get(&get_action_key(transaction))
                 && (costs.accounts).is_mostly_rejected(transaction, senders.len())
             {
-                self.queues.items[queue as usize].correct_cost(
-                    &transaction.sender,
-                    item.estimate_ns,
-                    0,
-                );
+                self.queues.items[queue as usize].correct_cost(item.flow, item.estimate_ns, 0);
                 self.queues.push_uncharged_heavy(&costs, item.candidate);
             } else if !forecast.is_suspended {
-                return Some(Batch {
-                    reputation: Reputation {
-                        is_suspect: forecast.standing == CostClass::Suspect,
-                        trust: costs
-                            .get_trust(&item.candidate.transaction, !self.has_started_early),
-                        has_stalled: costs.stall_debts.is_contract_slow(&transaction.contract),
-                    },
-                    ..Batch::new(queue, share, u64::MAX, room, vec![item])
-                });
-            }
-        }
-    }
-
-    /// Books the runs of `executed`. `used_share` is the block's afterwards.
-    pub fn settle_batch(&mut self, mut executed: ExecutedBatch, used_share: f64) {
-        let batch = &mut executed.batch;
-        for item in batch.items.drain(executed.reached_count..).rev() {
-            let sender = item.candidate.transaction.sender;
-            self.queues.items[batch.queue as usize].restore_item(&sender, item.estimate_ns, item);
-        }
-        self.used_fractions[batch.share as usize] += (used_share - batch.start_share).max(0.0);
-        let ledger = self.ledger.clone();
-        let mut costs = ledger.write_costs();
-        for run in &executed.runs {
-            self.settle_run(&mut costs, &executed, run);
-        }
-    }
-
-    fn settle_run(&mut self, costs: &mut Costs, executed: &ExecutedBatch, run: &Run) {
-        let (batch, status, cost_ns) = (&executed.batch, run.report.status, run.cost_ns);
-        let item = &batch.items[run.report.index];
-        let (transaction, is_light) = (
-            &item.candidate.transaction,
-            batch.queue.get_lane() == Lane::Light,
-        );
-        let (is_overrun, items) = (
-            cost_ns >= MAX_LIGHT_COST_NS,
-            &mut self.queues.items[batch.queue as usize],
-        );
-        items.correct_cost(&transaction.sender, item.estimate_ns, cost_ns);
-        match (batch.queue, status) {
-            (Queue::Uncharged, RunStatus::Abandoned(_)) => self.uncharged_trial_ns += cost_ns,
-            _ => self.used_ns[batch.share as usize] += cost_ns,
-        }
-        let planned_draw_ns = costs.record_draw(transaction, run.report.cost);
-        if is_light && batch.share != Share::Excess && cost_ns >= MIN_RECORDED_NS {
-            self.long_runs_ns += cost_ns;
-        }
-        if is_light && is_overrun {
-            self.overrun_ns += cost_ns;
-        }
-        if is_light && is_overrun && status == RunStatus::Included && batch.share != Share::Excess {
-            self.included_overrun_ns += cost_ns;
-            *self
-                .action_overrun_ns
-                .entry(get_action_key(transaction))
-                .or_default() += cost_ns;
-        }
-        if run.is_rejected && batch.queue == Queue::Heavy {
-            let senders = self.rejected_senders.entry(get_action_key(transaction));
-            senders.or_default().insert(transaction.sender);
-        }
-        if batch.share == Share::Heavy && status == RunStatus::Included {
-            self.heavy_fuel += run.report.cost.fuel;
-        }
-        // Such a transaction must keep its position until the bucket holds its fuel.
-        if status == RunStatus::Abandoned(AbandonReason::TrialFuel) && executed.is_limited_by_budget
-        {
-            self.is_out_of_fuel = true;
-            return;
-        }
-        let is_stopped = matches!(
-            status,
-            RunStatus::Abandoned(AbandonReason::RealTimeStop | AbandonReason::DepletedLimit)
-        );
-        // A run that was cut short early says nothing about its action.
-        if status == RunStatus::Included || run.is_rejected || is_overrun {
-            let is_lost = is_overrun && (is_stopped || run.is_rejected);
-            let is_too_slow = status == RunStatus::Abandoned(AbandonReason::RealTimeStop);
-            costs.record_run(
-                transaction,
-                Charge {
-                    cost_ns,
-                    is_lost,
-                    is_too_slow,
-                    is_paid: status == RunStatus::Included && !run.is_rejected,
-                    is_trial: matches!(status, RunStatus::Abandoned(_)) && !is_stopped,
-                    planned_draw_ns,
-                },
-            );
-        }
-        match status {
-            RunStatus::Abandoned(AbandonReason::PageMiss) if item.park_count < MAX_PARK_COUNT => {
-                let item = Item {
-                    candidate: item.candidate.clone(),
-                    estimate_ns: 0,
-                    park_count: item.park_count,
+                let reputation = Reputation {
+                    is_suspect: forecast.standing == CostClass::Suspect,
+                    trust: costs.get_trust(&item.candidate.transaction, !self.has_started_early),
+                    has_stalled: costs.stall_debts.is_contract_slow(&transaction.contract),
                 };
-                let (origin, read_count) = (
-                    (batch.queue, batch.share),
-                    run.report.cost.started_read_count,
-                );
-                (self.parking_lot).park_item(item, origin, read_count, self.time_until_seal);
+                let mut batch = Batch::new(queue, u64::MAX, vec![Item { share, ..item }]);
+                batch.reputation = reputation;
+                return Some(batch);
             }
-            RunStatus::Abandoned(_) if is_light => {
-                (self.queues).push_candidate(costs, Lane::Heavy, item.candidate.clone());
-            }
-            RunStatus::Abandoned(_) if batch.queue == Queue::Uncharged => {
-                (self.queues).push_uncharged_heavy(costs, item.candidate.clone());
-            }
-            RunStatus::RejectionShareExhausted => {
-                if let Some(error_code) = run.report.error_code {
-                    costs.record_excess_rejection(transaction, error_code, run.report.cost.fuel);
-                }
-                // The sender's other transactions in this block go last.
-                items.correct_cost(&transaction.sender, 0, MAX_RESTRICTED_NS);
-            }
-            _ => {}
         }
     }
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use super::Queue;
 use super::batch::Item;
-use super::{Queue, Share};
 
 /// The wait before the second run. It doubles with each further miss, a few times.
 const FIRST_DELAY: Duration = Duration::from_millis(1);
@@ -14,7 +14,6 @@ pub(super) const MAX_PARK_COUNT: u8 = 20;
 pub(super) struct Parked {
     pub item: Item,
     pub queue: Queue,
-    pub share: Share,
     read_count: u64,
     /// The time until the seal when it was parked.
     start_time: Duration,
@@ -47,7 +46,7 @@ impl DiskWaitQueue {
     pub fn park_item(
         &mut self,
         mut item: Item,
-        (queue, share): (Queue, Share),
+        queue: Queue,
         read_count: u64,
         time_until_seal: Duration,
     ) {
@@ -57,19 +56,17 @@ impl DiskWaitQueue {
         self.parked.push(Parked {
             item,
             queue,
-            share,
             read_count,
             start_time: time_until_seal,
         });
     }
 
-    /// Removes the due candidates of one queue and share. Each comes with its part of the disk's
+    /// Removes the due candidates of one queue. Each comes with its part of the disk's
     /// time in nanoseconds: its wait, divided among the reads in progress.
     pub fn take_due(&mut self, time_until_seal: Duration) -> Vec<(Parked, u64)> {
         let (total_count, mut origin) = (self.read_count, None);
         let is_selected = |parked: &mut Parked| {
-            let own_origin = (parked.queue, parked.share);
-            parked.is_due(time_until_seal) && *origin.get_or_insert(own_origin) == own_origin
+            parked.is_due(time_until_seal) && *origin.get_or_insert(parked.queue) == parked.queue
         };
         let due = self.parked.extract_if(.., is_selected).map(|parked| {
             self.read_count -= parked.read_count;

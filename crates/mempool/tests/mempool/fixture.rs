@@ -367,7 +367,7 @@ impl TestNode {
                 continue;
             };
             let executed = batch
-                .execute(&mut builder, time_until_seal, is_ahead)
+                .execute(&mut builder, time_until_seal, is_ahead, || false)
                 .unwrap();
             let mut replay_time = Duration::ZERO;
             for run in executed.iter_runs() {

@@ -30,6 +30,8 @@ pub(in crate::ledger) struct Build {
     parent_height: u64,
     fuel_per_slot: u64,
     builder: BlockBuilder,
+    /// The threads that execute a batch.
+    thread_count: usize,
     mempool: Mempool,
     stream: StreamPublisher,
     source: TransactionSource,
@@ -89,6 +91,10 @@ impl Build {
             services.network.clone(),
             services.feedback.clone(),
         ));
+        let costs = services.mempool.get_cost_ledger();
+        let mut source = TransactionSource::new(round, own_name, costs, services.inbox.clone());
+        let thread_count = services.chain.get_execution_thread_count();
+        (source.scheduler).set_threads(thread_count, services.chain.verifier().get_workers());
         Ok(Self {
             round,
             slot,
@@ -98,12 +104,8 @@ impl Build {
             builder,
             mempool: services.mempool.clone(),
             stream: services.publisher.clone(),
-            source: TransactionSource::new(
-                round,
-                own_name,
-                services.mempool.get_cost_ledger(),
-                services.inbox.clone(),
-            ),
+            source,
+            thread_count,
             timers: services.timers.clone(),
             feedback: services.feedback.clone(),
             hashing: HashingSchedule::default(),
@@ -260,18 +262,30 @@ impl Build {
             return Ok(false);
         };
         let start_time = self.timers.get_uptime();
-        let executed = batch.execute(&mut self.builder, room.time_until_seal, |usage| {
+        // Cutting a batch of several threads also discards the one that was selected meanwhile.
+        let deadline = match self.thread_count {
+            1 => end_time,
+            _ => seal_time.clamp(end_time, end_time + STEP_TIME),
+        };
+        let is_limit_reached = |usage| {
             emit_event(NodeEvent::TransactionsExecuted { count: 1 });
             self.limits.find_reached(usage).is_some()
                 || self.limits.is_ahead_of_pace(usage, time_until_seal)
                 || self.limits.get_used_bytes(usage) >= self.step_end_bytes
-                || self.timers.get_uptime() >= end_time
-        })?;
+        };
+        let is_late = || self.timers.get_uptime() >= deadline;
+        let executed = batch.execute(
+            &mut self.builder,
+            time_until_seal,
+            is_limit_reached,
+            is_late,
+        )?;
         // The closure runs between transactions, so it has not counted the last one.
         emit_event(NodeEvent::TransactionsExecuted { count: 1 });
-        self.execution_time += self.timers.get_uptime() - start_time;
+        let elapsed = self.timers.get_uptime() - start_time;
+        self.execution_time += elapsed;
         let used_share = self.limits.compute_used_share(self.builder.get_usage());
-        self.source.settle_batch(executed, used_share);
+        (self.source).settle_batch(executed.with_elapsed(elapsed), used_share);
         (self.limits).reserve_fuel(&self.source.scheduler, self.fuel_per_slot);
         Ok(true)
     }
