@@ -1,4 +1,4 @@
-//! Signs with a devnet's keys at a tenth of the usual cost (`journal/decisions/tools/load-generator.md`).
+//! Signs with a devnet's keys at a fraction of the usual cost (`journal/decisions/tools/load-generator.md`).
 //!
 //! A thread's nonces are consecutive, so each costs one point addition instead of a multiplication. The
 //! signatures are valid, all differ, and take as long to verify as any other. Two of them reveal

@@ -185,7 +185,7 @@ impl Generator {
     }
 
     /// Derives the keys of those of the `count` busiest accounts that are in `share`, which takes
-    /// ten times as long as a signature.
+    /// much longer than a signature.
     pub fn derive_keys(&self, share: AccountShare, count: usize) {
         (self.accounts.par_iter().enumerate().take(count))
             .filter(|(index, _)| share.contains(*index))
