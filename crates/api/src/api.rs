@@ -30,6 +30,13 @@ impl Api {
         self.0.notify_head_change();
     }
 
+    /// Frees the old blocks that exceed the cache. Call it after each [`Self::publish_final`], on a
+    /// thread for which no client waits.
+    pub fn release_blocks(&self) {
+        let first_needed_height = self.0.delivery.get_first_needed_height();
+        (self.0.source.recent_blocks).evict_blocks(first_needed_height);
+    }
+
     /// Takes a block that is proven final and may not be applied yet. Sockets get its receipts at once.
     pub fn publish_certified(&self, block: &Block) {
         let applied_height = self.0.source.get_head().chain_state.header.height;

@@ -74,7 +74,10 @@ impl Context {
                 config.simulation_threads,
                 SIMULATION_QUEUE_LENGTH,
             ),
-            connections: Arc::new(ConnectionTable::new(&config)),
+            connections: Arc::new(ConnectionTable::new(
+                &config,
+                services.mempool.get_max_transaction_count(),
+            )),
             rates: ClientRateLimiter::new(config.max_rate_per_client),
             refusal_budget: RefusalBudget::new(config.max_refusal_rate, Instant::now()),
             config,

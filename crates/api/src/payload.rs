@@ -8,10 +8,12 @@ use axum::response::Response;
 use bytes::Bytes;
 use serde::Serialize;
 
-use crate::limits::{Connection, Lease, Resource};
+use crate::limits::{Connection, Resource};
 
 pub const JSON: &str = "application/json";
 pub const OCTET_STREAM: &str = "application/octet-stream";
+/// The memory of a response's headers and of its HTTP/2 stream.
+const RESPONSE_OVERHEAD_BYTES: usize = 1 << 10;
 
 /// A complete response body.
 pub struct Payload {
@@ -42,12 +44,8 @@ impl Payload {
 
     /// Returns a response that counts against `connection` until it has been sent.
     pub fn into_response(self, connection: &Arc<Connection>) -> Response {
-        self.into_leased_response(connection.acquire_lease(Resource::Bytes, 0))
-    }
-
-    /// Returns a response that keeps `lease`, increased by its own size, until it has been sent.
-    pub fn into_leased_response(self, mut lease: Lease) -> Response {
-        lease.add_amount(self.memory_bytes);
+        let byte_count = RESPONSE_OVERHEAD_BYTES + self.memory_bytes;
+        let lease = connection.acquire_lease(Resource::Bytes, byte_count);
         let mut response = Response::new(Body::from(lease.attach_to(self.bytes)));
         let headers = response.headers_mut();
         headers.reserve(9);

@@ -2,10 +2,8 @@
 
 use std::sync::Arc;
 
-use meterchain_chain::{Chain, ChainState};
-use meterchain_mempool::Mempool;
-use meterchain_network::LocalStatus;
-use meterchain_platform::{WallClock, report_progress};
+use meterchain_chain::ChainState;
+use meterchain_platform::report_progress;
 use meterchain_storage::snapshot::StagedSnapshot;
 use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::{Block, FinalBlock, LocalFault, get_encoded_length};
@@ -14,7 +12,6 @@ use tracing::debug;
 
 use crate::mailbox::{LedgerMailbox, LedgerMessage};
 use crate::maintenance::{compute_checkpoint_backlog, limit_unstored_bytes};
-use crate::metrics::NodeMetrics;
 use crate::recovery::restore_checkpoint;
 use crate::resources::NodeListener;
 use crate::stream::StreamFeedback;
@@ -34,27 +31,27 @@ pub(crate) enum Commit {
 pub(crate) struct Committer {
     pub history: HistoryStore,
     pub state_store: StateStore,
-    pub mempool: Mempool,
     pub feedback: StreamFeedback,
     pub ledger: LedgerMailbox,
     pub listener: Arc<dyn NodeListener>,
-    pub metrics: Arc<NodeMetrics>,
-    pub chain: Chain,
-    pub wall_clock: Arc<dyn WallClock>,
-    pub final_state: watch::Sender<ChainState>,
-    pub local_status: watch::Receiver<LocalStatus>,
+    /// The input of the [`FinalBlockHandler`](crate::final_blocks::FinalBlockHandler).
+    pub published_blocks: mpsc::Sender<(Block, ChainState)>,
+    /// The height of the last block in `published_blocks`, or 0.
+    pub published_height: u64,
+    /// The last state that the handler has finished with.
+    pub final_state: watch::Receiver<ChainState>,
 }
 
 impl Committer {
-    pub async fn run(self, mut commits: mpsc::Receiver<Commit>) -> Result<(), LocalFault> {
+    pub async fn run(mut self, mut commits: mpsc::Receiver<Commit>) -> Result<(), LocalFault> {
         while let Some(commit) = commits.recv().await {
-            self.apply_commit(commit)?;
+            self.apply_commit(commit).await?;
             report_progress();
         }
         Ok(())
     }
 
-    fn apply_commit(&self, commit: Commit) -> Result<(), LocalFault> {
+    async fn apply_commit(&mut self, commit: Commit) -> Result<(), LocalFault> {
         match commit {
             Commit::Candidate(block) => {
                 let start_time = self.feedback.timers.get_uptime();
@@ -67,20 +64,23 @@ impl Committer {
                 capacity.storage.record_stored_block(elapsed, || byte_count);
                 (capacity.pacing).record_block(slot, byte_count as u64, start_time);
             }
-            Commit::Final(blocks) => self.commit_final(blocks)?,
+            Commit::Final(blocks) => self.commit_final(blocks).await?,
             Commit::Snapshot { snapshot, reply } => {
-                drop(reply.send(self.commit_snapshot(snapshot)?))
+                drop(reply.send(self.commit_snapshot(snapshot).await?))
             }
         }
         Ok(())
     }
 
-    fn commit_final(&self, blocks: Vec<(FinalBlock, ChainState)>) -> Result<(), LocalFault> {
+    async fn commit_final(
+        &mut self,
+        blocks: Vec<(FinalBlock, ChainState)>,
+    ) -> Result<(), LocalFault> {
         let (blocks, states): (Vec<_>, Vec<_>) = blocks.into_iter().unzip();
         (self.state_store.get_disk_operations())
             .track_operation(|| self.history.append_final(&blocks))?;
         for (final_block, state) in blocks.iter().zip(states) {
-            self.publish_final(final_block, state);
+            self.publish_final(final_block, state).await;
             let backlog = compute_checkpoint_backlog(&self.state_store);
             (self.feedback.capacity.lock().storage).record_checkpoint_backlog(backlog);
             limit_unstored_bytes(&self.state_store)?;
@@ -89,38 +89,37 @@ impl Committer {
         Ok(())
     }
 
-    fn commit_snapshot(&self, snapshot: StagedSnapshot) -> Result<ChainState, LocalFault> {
+    async fn commit_snapshot(
+        &mut self,
+        snapshot: StagedSnapshot,
+    ) -> Result<ChainState, LocalFault> {
+        // Whoever reads the final state must find its block, which the snapshot removes.
+        self.wait_for_handler().await;
         let final_block = snapshot.block().clone();
         let state = snapshot.install(&self.history, &self.state_store)?;
         let state = restore_checkpoint(&self.history, (*final_block.block.header).clone(), state)?;
-        self.publish_final(&final_block, state.clone());
+        self.publish_final(&final_block, state.clone()).await;
+        self.wait_for_handler().await;
         Ok(state)
     }
 
-    fn publish_final(&self, final_block: &FinalBlock, state: ChainState) {
+    async fn wait_for_handler(&mut self) {
+        let is_current = |state: &ChainState| state.header.height >= self.published_height;
+        drop(self.final_state.wait_for(is_current).await);
+    }
+
+    async fn publish_final(&mut self, final_block: &FinalBlock, state: ChainState) {
         let block = &final_block.block;
         self.listener.publish_final(final_block, &state);
-        self.mempool.apply_final(block, &state);
-        self.state_store.finalize(&block.header, &state.state);
-        let is_ready = self.local_status.borrow().is_ready;
-        if is_ready {
-            self.chain.finish_catch_up();
-        }
-        // A new node's catch-up would report the whole history as present traffic, latency and
-        // missed slots. The slots that a snapshot skips were not missed.
-        if is_ready && self.final_state.borrow().header.id() == block.header.parent_id {
-            self.metrics.blocks.record_final_block(
-                block,
-                &self.final_state.borrow(),
-                self.wall_clock.now_us(),
-            );
-        }
         debug!(
             height = block.header.height,
             slot = block.header.slot,
             entry_count = block.entries.len(),
             "finalized a block"
         );
-        self.final_state.send_replace(state);
+        self.state_store.finalize(&block.header, &state.state);
+        self.published_height = block.header.height;
+        // The handler ends only with the node.
+        let _ = self.published_blocks.send((block.clone(), state)).await;
     }
 }

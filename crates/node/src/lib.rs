@@ -13,6 +13,7 @@ mod committer;
 mod config;
 mod config_comments;
 mod evidence;
+mod final_blocks;
 mod forwarding;
 mod incarnation;
 mod ledger;

@@ -16,6 +16,9 @@ pub trait NodeListener: Send + Sync {
     /// Takes each final block, in order, once it and a certificate that covers it are on disk.
     fn publish_final(&self, block: &FinalBlock, state: &ChainState);
 
+    /// Follows each [`Self::publish_final`], on a thread for which no client waits.
+    fn release_blocks(&self) {}
+
     /// Takes a follower's newest final blocks as soon as they are verified, before their replay.
     fn publish_certified(&self, _block: &Block) {}
 
@@ -26,6 +29,10 @@ pub trait NodeListener: Send + Sync {
 impl NodeListener for Api {
     fn publish_final(&self, block: &FinalBlock, state: &ChainState) {
         Api::publish_final(self, block, state);
+    }
+
+    fn release_blocks(&self) {
+        Api::release_blocks(self);
     }
 
     fn publish_certified(&self, block: &Block) {

@@ -20,6 +20,7 @@ use tracing::error;
 
 use crate::committer::{Commit, Committer};
 use crate::evidence::find_conflict_evidence;
+use crate::final_blocks::FinalBlockHandler;
 use crate::forwarding::{Forwarder, Inbox};
 use crate::incarnation::check_lineage_offers;
 use crate::ledger::{Ledger, LedgerInputs, LedgerServices, LedgerStop};
@@ -46,6 +47,8 @@ const STREAM_QUEUE_LENGTH: usize = 256;
 const CHUNK_QUEUE_LENGTH: usize = 2_048;
 /// How far replay may run ahead of the disk.
 const COMMIT_QUEUE_LENGTH: usize = 4;
+/// How far the mempool may be behind the API.
+const PUBLISHED_QUEUE_LENGTH: usize = 1;
 /// Lets peers and waiting clients receive the last block of the old protocol version.
 const UPGRADE_EXIT_DELAY: Duration = Duration::from_secs(10);
 
@@ -344,18 +347,26 @@ impl<E: RuntimeContext> Wiring<'_, E> {
 
     pub fn start_committer(&mut self, connections: &Connections) -> mpsc::Sender<Commit> {
         let (commit_sender, commits) = mpsc::channel(COMMIT_QUEUE_LENGTH);
-        let committer = Committer {
-            feedback: self.feedback.clone(),
-            history: self.resources.history.clone(),
-            state_store: self.resources.state_store.clone(),
+        let (published_blocks, handler_input) = mpsc::channel(PUBLISHED_QUEUE_LENGTH);
+        let handler = FinalBlockHandler {
             mempool: self.mempool.clone(),
-            ledger: self.mailbox.clone(),
             listener: self.listener.clone(),
             metrics: self.metrics.clone(),
             chain: self.chain.clone(),
             wall_clock: self.get_wall_clock(connections),
             final_state: self.status.final_state.clone(),
             local_status: self.status.local_status.subscribe(),
+        };
+        (self.tasks).spawn_dedicated("final_blocks", handler.run(handler_input).map(Ok));
+        let committer = Committer {
+            feedback: self.feedback.clone(),
+            history: self.resources.history.clone(),
+            state_store: self.resources.state_store.clone(),
+            ledger: self.mailbox.clone(),
+            listener: self.listener.clone(),
+            published_blocks,
+            published_height: 0,
+            final_state: self.status.final_state.subscribe(),
         };
         self.tasks
             .spawn_monitored("committer", &self.metrics.activities.commit, async {

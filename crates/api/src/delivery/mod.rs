@@ -1,12 +1,14 @@
 //! Tells sockets, streams and waiting requests which final blocks concern them.
 //!
 //! They are indexed by transaction id and by filter key, so a block costs only what it delivers.
-//! A notice is only a hint: its receiver reads the block itself, and so holds none while it is slow.
+//! No receiver holds a block while it is slow: a watcher gets a copy of its entry, and a subscriber
+//! reads the block itself.
 
 mod registry;
 mod socket_retention;
 mod task;
 mod wake_queue;
+mod watchers;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -20,6 +22,8 @@ use tokio::sync::Notify;
 
 use self::registry::Registry;
 pub use self::task::deliver_blocks;
+pub use self::watchers::Notice;
+use self::watchers::Watchers;
 use crate::limits::Lease;
 use crate::queries::postings::{FilterField, FilterKey};
 
@@ -34,7 +38,7 @@ pub struct Inbox {
     /// Whether it reports certified blocks that the node has not applied yet.
     pub accepts_unapplied: bool,
     /// The watched transactions that a block may have decided.
-    pub ids: Mutex<Vec<TransactionId>>,
+    pub notices: Mutex<Vec<Notice>>,
     /// The refusals of a socket's submissions.
     pub refusals: Mutex<Vec<(TransactionResult, Lease)>>,
     /// The latest height that any of its subscribers has marked.
@@ -68,17 +72,19 @@ pub enum Interest {
 }
 
 #[derive(Default)]
-struct Registries {
-    watchers: Registry<TransactionId, Inbox>,
-    subscribers: Registry<Interest, Subscriber>,
+struct Subscribers {
+    by_interest: Registry<Interest, Subscriber>,
     /// A block is indexed only by the fields that have subscribers.
     subscriber_counts: [usize; FilterField::ALL.len()],
 }
 
 pub struct Delivery {
-    registries: Mutex<Registries>,
-    /// The latest delivered block. It changes only under the lock of `registries`.
+    watchers: Watchers,
+    subscribers: Mutex<Subscribers>,
+    /// The latest delivered block. It changes only under the lock of `subscribers`.
     height: AtomicU64,
+    /// The latest block that was delivered after it was applied.
+    applied_height: AtomicU64,
     system_call_height: AtomicU64,
     watcher_count: AtomicUsize,
     dismisses_sockets: AtomicBool,
@@ -89,7 +95,9 @@ pub struct Delivery {
 impl Delivery {
     pub fn new(height: u64) -> Self {
         Self {
-            registries: Mutex::default(),
+            watchers: Watchers::default(),
+            subscribers: Mutex::default(),
+            applied_height: height.into(),
             height: height.into(),
             system_call_height: 0.into(),
             watcher_count: 0.into(),
@@ -103,6 +111,11 @@ impl Delivery {
     /// head that is read afterwards has the ABIs of every block up to it.
     pub fn get_height(&self) -> u64 {
         self.height.load(Ordering::Acquire)
+    }
+
+    /// Returns the lowest height whose block is still needed for notices.
+    pub fn get_first_needed_height(&self) -> u64 {
+        self.applied_height.load(Ordering::Acquire) + 1
     }
 
     /// Returns the height of the latest block with a system call that was delivered before it was
@@ -137,31 +150,31 @@ impl Delivery {
 
     /// Only blocks that are delivered or applied after this call give a notice.
     pub fn add_watcher(&self, id: TransactionId, inbox: &Arc<Inbox>) {
-        self.registries.lock().watchers.add_member(id, inbox);
+        self.watchers.add_watcher(id, inbox);
     }
 
     pub fn remove_watcher(&self, id: TransactionId, inbox: &Arc<Inbox>) {
-        self.registries.lock().watchers.remove_member(id, inbox);
+        self.watchers.remove_watcher(id, inbox);
     }
 
     /// Returns the first height that is marked if it has one of `interests`.
     pub fn add_subscriber(&self, interests: &[Interest], subscriber: &Arc<Subscriber>) -> u64 {
-        let mut registries = self.registries.lock();
+        let mut subscribers = self.subscribers.lock();
         for interest in interests {
-            registries.subscribers.add_member(*interest, subscriber);
+            subscribers.by_interest.add_member(*interest, subscriber);
             if let Interest::Key(key) = interest {
-                registries.subscriber_counts[key.field as usize] += 1;
+                subscribers.subscriber_counts[key.field as usize] += 1;
             }
         }
         self.get_height() + 1
     }
 
     pub fn remove_subscriber(&self, interests: &[Interest], subscriber: &Arc<Subscriber>) {
-        let mut registries = self.registries.lock();
+        let mut subscribers = self.subscribers.lock();
         for interest in interests {
-            registries.subscribers.remove_member(*interest, subscriber);
+            subscribers.by_interest.remove_member(*interest, subscriber);
             if let Interest::Key(key) = interest {
-                registries.subscriber_counts[key.field as usize] -= 1;
+                subscribers.subscriber_counts[key.field as usize] -= 1;
             }
         }
     }

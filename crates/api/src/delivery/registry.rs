@@ -17,10 +17,6 @@ impl<K, T> Default for Registry<K, T> {
 }
 
 impl<K: Hash + Eq, T> Registry<K, T> {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     pub fn get_key_count(&self) -> usize {
         self.0.len()
     }

@@ -4,13 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use meterchain_types::{Block, Name, TransactionId};
+use meterchain_types::{Block, Name};
 use tokio::task::yield_now;
 use tokio::time::timeout;
 
 use super::socket_retention::SocketRetention;
 use super::wake_queue::WakeQueue;
-use super::{Delivery, Inbox, Interest, MAX_UNAPPLIED_BLOCK_COUNT, Registries, Subscriber};
+use super::{Delivery, Interest, MAX_UNAPPLIED_BLOCK_COUNT, Subscriber, Subscribers};
 use crate::limits::ConnectionTable;
 use crate::queries::indexed_block::IndexedBlock;
 use crate::queries::postings::FilterField;
@@ -33,6 +33,7 @@ pub async fn deliver_blocks(
             let heights = applied_height + 1..header.height + 1;
             deliver_applied_blocks(source, delivery, heights, header.slot, &mut wakeups);
             applied_height = header.height;
+            (delivery.applied_height).store(applied_height, Ordering::Release);
         }
         while delivery.get_height() < applied_height + MAX_UNAPPLIED_BLOCK_COUNT
             && let Some(block) = take_certified_block(source, delivery)
@@ -78,17 +79,13 @@ fn deliver_applied_blocks(
         deliver_block(source, delivery, block, true, wakeups);
     }
     let has_gap = blocks.is_none();
-    let registries = delivery.registries.lock();
     // After a snapshot, or when blocks have left the cache, everyone searches for themselves.
     if has_gap {
-        registries.mark_all_subscribers(&heights, wakeups);
+        let subscribers = delivery.subscribers.lock();
+        subscribers.mark_all_subscribers(&heights, wakeups);
         (delivery.height).fetch_max(heights.end - 1, Ordering::Release);
     }
-    for (id, inboxes) in registries.watchers.iter_entries() {
-        if has_gap || id.expiry_slot() < slot {
-            notify_watchers(inboxes, *id, true, wakeups);
-        }
-    }
+    (delivery.watchers).request_searches(|id| has_gap || id.expiry_slot() < slot, wakeups);
 }
 
 /// Returns the block after the delivered height, if it is certified. A block with a deployment is
@@ -128,28 +125,19 @@ fn deliver_block(
     wakeups: &mut WakeQueue,
 ) {
     let height = block.block.header.height;
-    let is_new = height > delivery.get_height();
-    if is_new {
+    if height > delivery.get_height() {
         // Indexing can take milliseconds, so it is done before the lock. A failure recurs below.
-        let counts = delivery.registries.lock().subscriber_counts;
+        let counts = delivery.subscribers.lock().subscriber_counts;
         list_subscribed_fields(counts).for_each(|field| drop(source.get_postings(block, field)));
-    }
-    let registries = delivery.registries.lock();
-    if is_new {
-        registries.mark_subscribers(source, block, wakeups);
+        let subscribers = delivery.subscribers.lock();
+        subscribers.mark_subscribers(source, block, wakeups);
         delivery.height.store(height, Ordering::Release);
-        (delivery.watcher_count).store(registries.watchers.get_key_count(), Ordering::Relaxed);
     }
-    if !registries.watchers.is_empty() {
-        for id in (block.block.entries.iter()).map(|entry| entry.transaction.id()) {
-            notify_watchers(
-                registries.watchers.get_members(&id),
-                id,
-                is_applied,
-                wakeups,
-            );
-        }
+    let watcher_count = delivery.watchers.count_ids();
+    if watcher_count > 0 {
+        (delivery.watchers).notify_entries(&block.block, is_applied, wakeups);
     }
+    (delivery.watcher_count).store(watcher_count, Ordering::Relaxed);
 }
 
 fn list_subscribed_fields(
@@ -158,7 +146,7 @@ fn list_subscribed_fields(
     (FilterField::ALL.into_iter()).filter(move |field| subscriber_counts[*field as usize] > 0)
 }
 
-impl Registries {
+impl Subscribers {
     fn mark_subscribers(
         &self,
         source: &StateSource,
@@ -168,7 +156,7 @@ impl Registries {
         let height = block.block.header.height;
         let heights = height..height + 1;
         let mark_members = |interest: Interest, wakeups: &mut WakeQueue| {
-            mark_heights(self.subscribers.get_members(&interest), &heights, wakeups);
+            mark_heights(self.by_interest.get_members(&interest), &heights, wakeups);
         };
         for field in list_subscribed_fields(self.subscriber_counts) {
             match source.get_postings(block, field) {
@@ -184,21 +172,9 @@ impl Registries {
     }
 
     fn mark_all_subscribers(&self, heights: &Range<u64>, wakeups: &mut WakeQueue) {
-        for (_, subscribers) in self.subscribers.iter_entries() {
+        for (_, subscribers) in self.by_interest.iter_entries() {
             mark_heights(subscribers, heights, wakeups);
         }
-    }
-}
-
-fn notify_watchers(
-    inboxes: &[Arc<Inbox>],
-    id: TransactionId,
-    is_applied: bool,
-    wakeups: &mut WakeQueue,
-) {
-    for inbox in (inboxes.iter()).filter(|inbox| is_applied || inbox.accepts_unapplied) {
-        inbox.ids.lock().push(id);
-        wakeups.add_inbox(inbox, inboxes.len());
     }
 }
 

@@ -9,7 +9,7 @@ use meterchain_types::TransactionId;
 
 use crate::caller::Caller;
 use crate::context::Context;
-use crate::delivery::Inbox;
+use crate::delivery::{Inbox, Notice};
 use crate::error::{ApiError, ApiResult};
 use crate::feeds::history_lookup::HistoryLookups;
 use crate::limits::{Lease, Resource};
@@ -35,8 +35,8 @@ pub struct TransactionTracker {
     pub inbox: Arc<Inbox>,
     detail: ReceiptDetail,
     watched: HashMap<TransactionId, WatchedTransaction>,
-    /// The ids to search the recent blocks for.
-    due_ids: VecDeque<TransactionId>,
+    /// The ids that may be decided.
+    notices: VecDeque<Notice>,
     /// The ids that need a read thread, if there are any.
     lookups: Option<Box<HistoryLookups>>,
     /// The output of the last lookup, in reverse order.
@@ -58,7 +58,7 @@ impl TransactionTracker {
             inbox,
             detail,
             watched: HashMap::default(),
-            due_ids: VecDeque::new(),
+            notices: VecDeque::new(),
             lookups: None,
             looked_up: None,
             burst_bytes: 0,
@@ -66,18 +66,19 @@ impl TransactionTracker {
     }
 
     /// Watches `id`, and searches for it again if it is already watched.
-    pub fn watch_transaction(&mut self, id: TransactionId) {
+    /// `is_admitted` means that this node holds the transaction, or refuses it at once.
+    pub fn watch_transaction(&mut self, id: TransactionId, is_admitted: bool) {
         let caller = &self.caller;
         let watched = self.watched.entry(id).or_insert_with(|| {
             caller.context.delivery.add_watcher(id, &self.inbox);
             WatchedTransaction {
                 request_count: 0,
                 needs_lookup: false,
-                _lease: (caller.connection).acquire_lease(Resource::Bytes, RESULT_BYTES),
+                _lease: (caller.connection).acquire_wait_lease(RESULT_BYTES, is_admitted),
             }
         });
         watched.request_count += 1;
-        self.due_ids.push_back(id);
+        self.notices.push_back(Notice::Search(id));
     }
 
     /// Undoes one call of [`Self::watch_transaction`]. Returns false if `id` has a decision instead.
@@ -98,7 +99,7 @@ impl TransactionTracker {
         if self.is_empty() {
             // One large batch must not leave its memory with a socket.
             self.watched.shrink_to(3);
-            self.due_ids = VecDeque::new();
+            self.notices = VecDeque::new();
         }
     }
 
@@ -108,7 +109,7 @@ impl TransactionTracker {
 
     /// Returns whether [`Self::take_decision`] has stopped for a bulk turn or for memory.
     pub fn is_blocked(&self) -> bool {
-        !self.due_ids.is_empty()
+        !self.notices.is_empty()
     }
 
     /// Returns whether a decision can come without another block.
@@ -122,7 +123,7 @@ impl TransactionTracker {
             Some(decision) => decision,
             None => {
                 self.looked_up = None;
-                self.search_due_ids()?
+                self.process_notices()?
             }
         };
         if let Some(id) = decision.result.id {
@@ -160,22 +161,36 @@ impl TransactionTracker {
         Ok(())
     }
 
-    fn search_due_ids(&mut self) -> Option<Decision> {
-        self.due_ids
-            .extend(std::mem::take(&mut *self.inbox.ids.lock()));
+    fn process_notices(&mut self) -> Option<Decision> {
+        (self.notices).extend(std::mem::take(&mut *self.inbox.notices.lock()));
         let context = &self.caller.context;
-        while let Some(&id) = self.due_ids.front() {
+        while !self.notices.is_empty() {
             if self.burst_bytes > MAX_BURST_BYTES
                 || context.connections.is_overdrawn(Resource::Bytes)
             {
                 return None;
             }
-            self.due_ids.pop_front();
+            let notice = self.notices.pop_front()?;
+            let id = notice.get_id();
             let Some(watched) = (self.watched.get_mut(&id)).filter(|entry| !entry.needs_lookup)
             else {
                 continue;
             };
-            match search_recent_blocks(context, id, self.inbox.accepts_unapplied, self.detail) {
+            let search = match notice {
+                Notice::Final(stored) => {
+                    let head = context.source.get_head();
+                    let mut decoder = ReceiptDecoder::new(&context.source.abis, &head.chain_state);
+                    Search::Decided(create_final_decision(
+                        (&*stored).into(),
+                        self.detail,
+                        &mut decoder,
+                    ))
+                }
+                Notice::Search(id) => {
+                    search_recent_blocks(context, id, self.inbox.accepts_unapplied, self.detail)
+                }
+            };
+            match search {
                 Search::Decided(decision) => {
                     self.burst_bytes += decision.decoded_bytes;
                     return Some(decision);

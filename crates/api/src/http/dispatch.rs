@@ -46,9 +46,11 @@ impl Dispatcher {
             request.method() == Method::POST && request.uri().path() == TRANSACTIONS_PATH;
         let (mut response, freshness) = if is_submission
             && let Ok(Requirements {
-                min_height: 0,
+                min_height,
                 allows_stale,
             }) = requirements
+            && (min_height == 0
+                || min_height <= self.context.source.get_head().chain_state.header.height)
         {
             // Nearly all requests are these. The router would double their memory and their cost.
             let (uri, body) = (request.uri().clone(), request.into_body());
@@ -60,14 +62,20 @@ impl Dispatcher {
             };
             let answer = async {
                 let body = RequestBody::receive(&self.context, &self.connection, body).await?;
+                // A wait counts the request's memory itself.
+                drop(lease);
                 answer_submission(caller, uri, body).await
             };
             match answer.await {
                 Ok(response) => (response, None),
-                Err(error) => (
-                    Box::pin(lease_response(error.into_response(), lease)).await,
-                    None,
-                ),
+                Err(error) => {
+                    let lease =
+                        (self.connection).acquire_lease(Resource::Bytes, REQUEST_OVERHEAD_BYTES);
+                    (
+                        Box::pin(lease_response(error.into_response(), lease)).await,
+                        None,
+                    )
+                }
             }
         } else {
             Box::pin(self.route_request(request, client, requirements, lease)).await

@@ -26,10 +26,14 @@ pub enum Resource {
     Streams,
     /// The memory of requests in progress and of responses that have not been sent.
     Bytes,
+    /// The memory of the waits for admitted transactions. Admission bounds it, so it closes no connection.
+    WaitBytes,
 }
 
 impl Resource {
-    pub const ALL: [Self; 3] = [Self::Connections, Self::Streams, Self::Bytes];
+    pub const COUNT: usize = 4;
+    /// The resources whose excess closes connections.
+    pub const EVICTING: [Self; 3] = [Self::Connections, Self::Streams, Self::Bytes];
 }
 
 /// The other end of a connection.
@@ -61,9 +65,9 @@ pub struct Connection {
 
 #[derive(Default)]
 struct Usage {
-    amounts: [usize; 3],
+    amounts: [usize; Resource::COUNT],
     /// The sum of each lease's amount times its start time.
-    weighted_start_us: [u128; 3],
+    weighted_start_us: [u128; Resource::COUNT],
     last_activity_us: u64,
     is_socket: bool,
 }
@@ -176,6 +180,15 @@ impl Connection {
         lease
     }
 
+    /// Counts the memory of a wait. Unless it `is_admitted` and the memory for those has room, it
+    /// is a buffer like any other.
+    pub fn acquire_wait_lease(self: &Arc<Self>, byte_count: usize, is_admitted: bool) -> Lease {
+        match is_admitted && self.table.has_room(Resource::WaitBytes) {
+            true => self.acquire_lease(Resource::WaitBytes, byte_count),
+            false => self.acquire_lease(Resource::Bytes, byte_count),
+        }
+    }
+
     /// Returns `buffer` as bytes that count against the memory limit until they have been sent.
     pub fn lease_buffer(self: &Arc<Self>, buffer: Vec<u8>) -> Bytes {
         self.acquire_lease(Resource::Bytes, buffer.capacity())
@@ -216,7 +229,7 @@ impl Connection {
             Resource::Connections if usage.is_busy() => self.id.into(),
             Resource::Connections => u128::MAX - u128::from(usage.last_activity_us),
             Resource::Streams => (amount as u128) << u64::BITS | u128::from(self.id),
-            Resource::Bytes => {
+            Resource::Bytes | Resource::WaitBytes => {
                 (amount as u128 * u128::from(now_us)).saturating_sub(usage.weighted_start_us[index])
             }
         };
@@ -235,8 +248,8 @@ impl Connection {
 
 impl Usage {
     fn is_busy(&self) -> bool {
-        self.is_socket
-            || self.amounts[Resource::Streams as usize] + self.amounts[Resource::Bytes as usize] > 0
+        let resources = [Resource::Streams, Resource::Bytes, Resource::WaitBytes];
+        self.is_socket || (resources.iter()).any(|resource| self.amounts[*resource as usize] > 0)
     }
 }
 

@@ -35,11 +35,13 @@ const MIN_NEWCOMER_COUNT: usize = 2;
 pub(super) const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
 /// A total may exceed its limit by this fraction while eviction catches up.
 const OVERDRAFT_DIVISOR: usize = 8;
+/// The memory of waits for each transaction that the mempool can hold. It covers a request of its own.
+const WAIT_BYTES_PER_PENDING: usize = 4 << 10;
 
 pub struct ConnectionTable {
-    limits: [usize; 3],
-    totals: [AtomicUsize; 3],
-    eviction_counts: [AtomicUsize; 3],
+    limits: [usize; Resource::COUNT],
+    totals: [AtomicUsize; Resource::COUNT],
+    eviction_counts: [AtomicUsize; Resource::COUNT],
     peak_bytes: AtomicUsize,
     /// 0 means no quota.
     max_connections_per_client: u32,
@@ -51,7 +53,7 @@ pub struct ConnectionTable {
 }
 
 impl ConnectionTable {
-    pub fn new(config: &ApiConfig) -> Self {
+    pub fn new(config: &ApiConfig, max_pending_count: usize) -> Self {
         let descriptor_limit = getrlimit(rustix::process::Resource::Nofile).current;
         let descriptor_count = descriptor_limit.map_or(u64::MAX, |limit| {
             limit - (limit / 2).min(RESERVED_DESCRIPTOR_COUNT)
@@ -67,6 +69,7 @@ impl ConnectionTable {
                 descriptor_count.min(config.max_connections.into()) as usize,
                 config.max_streams as usize,
                 config.max_buffered_bytes as usize,
+                max_pending_count.saturating_mul(WAIT_BYTES_PER_PENDING),
             ],
             totals: Default::default(),
             eviction_counts: Default::default(),
@@ -123,6 +126,10 @@ impl ConnectionTable {
         self.eviction_counts[resource as usize].load(Ordering::Relaxed)
     }
 
+    pub(super) fn has_room(&self, resource: Resource) -> bool {
+        self.get_total(resource) < self.limits[resource as usize]
+    }
+
     /// Returns whether eviction has fallen behind, so that sources of large amounts must pause.
     pub fn is_overdrawn(&self, resource: Resource) -> bool {
         let limit = self.limits[resource as usize];
@@ -140,7 +147,7 @@ impl ConnectionTable {
         loop {
             let is_exceeded =
                 |resource: &Resource| self.get_total(*resource) > self.limits[*resource as usize];
-            let exceeded: Vec<_> = Resource::ALL.into_iter().filter(is_exceeded).collect();
+            let exceeded: Vec<_> = Resource::EVICTING.into_iter().filter(is_exceeded).collect();
             if exceeded.is_empty() {
                 self.excess.notified().await;
                 continue;
@@ -286,11 +293,12 @@ mod tests {
     const OTHER: Peer = Peer::Client(IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 2)));
 
     fn create_table() -> Arc<ConnectionTable> {
-        Arc::new(ConnectionTable::new(&ApiConfig {
+        let config = ApiConfig {
             max_buffered_bytes: 1_000,
             max_connections: 5,
             ..ApiConfig::default()
-        }))
+        };
+        Arc::new(ConnectionTable::new(&config, 1))
     }
 
     fn list_closing<const N: usize>(connections: &[Arc<Connection>; N]) -> [bool; N] {
@@ -314,10 +322,22 @@ mod tests {
         }
         drop((leases, connections));
         assert_eq!(
-            Resource::ALL.map(|resource| table.get_total(resource)),
+            Resource::EVICTING.map(|resource| table.get_total(resource)),
             [0; 3]
         );
         assert!(table.connections.lock().is_empty());
+    }
+
+    #[test]
+    fn admitted_waits_close_no_connection_until_they_outgrow_the_mempool() {
+        let table = create_table();
+        let connections = [SHARED].map(|client| table.admit_connection(client).unwrap());
+        let mut leases = Vec::new();
+        for is_closed in [false, true] {
+            leases.push(connections[0].acquire_wait_lease(WAIT_BYTES_PER_PENDING, true));
+            table.evict_connections(Resource::Bytes, 1 << 40);
+            assert_eq!(list_closing(&connections), [is_closed]);
+        }
     }
 
     #[test]

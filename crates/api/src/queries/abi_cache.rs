@@ -19,7 +19,7 @@ const CACHED_ABI_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 type ParsedAbi = Result<Arc<Abi>, AbiError>;
 
 /// `None` if the contract had no code or no valid ABI.
-type ReceiptAbi = Option<Arc<Abi>>;
+pub type ReceiptAbi = Option<Arc<Abi>>;
 
 pub struct AbiCache {
     by_code_hash: Mutex<LruCache<Hash, ParsedAbi>>,

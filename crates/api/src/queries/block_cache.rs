@@ -12,15 +12,15 @@ use crate::queries::indexed_block::IndexedBlock;
 /// 16 s of blocks, which covers a client's resends and a stream's reconnection.
 const MAX_BLOCK_COUNT: usize = 32;
 
-/// The most recently inserted blocks. The newest is kept whatever its size.
+/// The most recently inserted blocks, newest first.
 pub struct BlockCache {
     max_bytes: usize,
     blocks: RwLock<VecDeque<CachedBlock>>,
 }
 
+#[derive(Clone)]
 struct CachedBlock {
     height: u64,
-    byte_count: usize,
     block: Arc<IndexedBlock>,
 }
 
@@ -32,33 +32,36 @@ impl BlockCache {
         }
     }
 
-    /// Returns the cached form of `block`, which keeps its indexes if it was inserted before.
+    /// Returns the cached form of `block`, which keeps its indexes if it was inserted before. Only
+    /// [`Self::evict_blocks`] keeps the limit of bytes.
     pub fn insert_block(&self, block: &Block) -> Arc<IndexedBlock> {
-        let block = Arc::new(IndexedBlock::new(block.clone()));
-        let (height, byte_count) = (block.block.header.height, block.estimate_bytes());
+        let height = block.header.height;
         let mut blocks = self.blocks.write();
         if let Some(cached) = blocks.iter().find(|cached| cached.height == height)
-            && cached.block.block.header == block.block.header
+            && cached.block.block.header == block.header
         {
             return cached.block.clone();
         }
-        let mut total_bytes = byte_count;
-        let kept_count = (blocks.iter().take(MAX_BLOCK_COUNT - 1))
-            .take_while(|cached| {
-                total_bytes += cached.byte_count;
-                total_bytes <= self.max_bytes
-            })
-            .count();
-        let evicted = blocks.split_off(kept_count);
+        let block = Arc::new(IndexedBlock::new(block.clone()));
+        let evicted = (blocks.len() == MAX_BLOCK_COUNT).then(|| blocks.pop_back());
         blocks.push_front(CachedBlock {
             height,
-            byte_count,
             block: block.clone(),
         });
-        // Freeing a block can take milliseconds.
-        drop(blocks);
-        drop(evicted);
+        drop((blocks, evicted));
         block
+    }
+
+    /// Frees the blocks beyond the limit of bytes, which takes milliseconds. It keeps the newest, and
+    /// all from `first_needed_height` on.
+    pub fn evict_blocks(&self, first_needed_height: u64) {
+        let (blocks, mut total_bytes) = (self.blocks.read().clone(), 0);
+        for (index, cached) in blocks.iter().enumerate() {
+            total_bytes += cached.block.estimate_bytes();
+            if index > 0 && total_bytes > self.max_bytes && cached.height < first_needed_height {
+                (self.blocks.write()).retain(|other| !Arc::ptr_eq(&other.block, &cached.block));
+            }
+        }
     }
 
     pub fn clear_blocks(&self) {

@@ -22,6 +22,7 @@ type ReceiptTexts = Box<[OnceLock<Box<[u8]>>]>;
 
 pub struct IndexedBlock {
     pub block: Block,
+    byte_count: OnceLock<usize>,
     indexes_by_id: OnceLock<HashMap<TransactionId, usize>>,
     postings: [OnceLock<Arc<Postings>>; FilterField::ALL.len()],
     summary_text: OnceLock<Vec<u8>>,
@@ -33,6 +34,7 @@ impl IndexedBlock {
     pub fn new(block: Block) -> Self {
         Self {
             block,
+            byte_count: OnceLock::new(),
             indexes_by_id: OnceLock::new(),
             postings: Default::default(),
             summary_text: OnceLock::new(),
@@ -42,12 +44,8 @@ impl IndexedBlock {
     }
 
     pub fn estimate_bytes(&self) -> usize {
-        self.block
-            .entries
-            .iter()
-            .map(estimate_entry_bytes)
-            .sum::<usize>()
-            + ENTRY_OVERHEAD_BYTES
+        let sizes = self.block.entries.iter().map(estimate_entry_bytes);
+        *(self.byte_count).get_or_init(|| sizes.sum::<usize>() + ENTRY_OVERHEAD_BYTES)
     }
 
     pub fn find_entry(&self, id: &TransactionId) -> Option<FinalEntry<'_>> {

@@ -11,7 +11,7 @@ use meterchain_types::{
 };
 use serde_json::value::{RawValue, to_raw_value};
 
-use crate::queries::abi_cache::AbiCache;
+use crate::queries::abi_cache::{AbiCache, ReceiptAbi};
 
 /// An ABI can turn one byte into 128 bytes of JSON. Beyond this much, a response has hex instead.
 pub const MAX_DECODED_BYTES: usize = 32 << 20;
@@ -62,6 +62,8 @@ pub struct ReceiptDecoder<'a> {
     abis: &'a AbiCache,
     /// Any state at or after the receipts: it keeps all earlier deployments.
     head: &'a ChainState,
+    /// The latest contract and slot with their ABI, which spares most receipts the cache's lock.
+    last_abi: Option<((Name, u64), ReceiptAbi)>,
     /// The size of the arguments, return values and events so far.
     pub decoded_bytes: usize,
 }
@@ -71,8 +73,20 @@ impl<'a> ReceiptDecoder<'a> {
         Self {
             abis,
             head,
+            last_abi: None,
             decoded_bytes: 0,
         }
+    }
+
+    fn find_abi(&mut self, contract: Name, slot: u64) -> ReceiptAbi {
+        self.last_abi.take_if(|(key, _)| *key != (contract, slot));
+        let load_abi = || {
+            (
+                (contract, slot),
+                self.abis.find_receipt_abi(self.head, contract, slot),
+            )
+        };
+        self.last_abi.get_or_insert_with(load_abi).1.clone()
     }
 
     /// Returns the receipt as part of a block, in which a brief receipt has an `id`.
@@ -124,7 +138,7 @@ impl<'a> ReceiptDecoder<'a> {
             receipt,
         } = entry;
         let (contract, action) = (transaction.contract, transaction.action);
-        let abi = self.abis.find_receipt_abi(self.head, contract, slot);
+        let abi = self.find_abi(contract, slot);
         let (args, args_hex) = if contract == Name::SYSTEM
             && let Ok(system_action) = SystemRequest::decode(&action, &transaction.args)
         {
@@ -208,7 +222,7 @@ impl<'a> ReceiptDecoder<'a> {
         error_code: Option<ErrorCode>,
         slot: u64,
     ) -> models::CallSummary {
-        let abi = self.abis.find_receipt_abi(self.head, call.contract, slot);
+        let abi = self.find_abi(call.contract, slot);
         let (args, args_hex) =
             self.decode_bytes(abi.as_deref(), call.action, &call.args, Abi::write_args);
         models::CallSummary {
@@ -224,7 +238,7 @@ impl<'a> ReceiptDecoder<'a> {
 
     fn decode_events(&mut self, events: &[Event], slot: u64) -> Vec<models::Event> {
         let decode_event = |event: &Event| {
-            let abi = self.abis.find_receipt_abi(self.head, event.contract, slot);
+            let abi = self.find_abi(event.contract, slot);
             let (data, data_hex) =
                 self.decode_bytes(abi.as_deref(), event.name, &event.data, Abi::write_event);
             let topics = abi.map_or(Vec::new(), |abi| {
@@ -243,10 +257,10 @@ impl<'a> ReceiptDecoder<'a> {
         events.iter().map(decode_event).collect()
     }
 
-    fn describe_error(&self, error_code: ErrorCode, slot: u64) -> Option<ErrorDetails> {
+    fn describe_error(&mut self, error_code: ErrorCode, slot: u64) -> Option<ErrorDetails> {
         match error_code {
             ErrorCode::Aborted { contract, code } => {
-                let abi = self.abis.find_receipt_abi(self.head, contract, slot);
+                let abi = self.find_abi(contract, slot);
                 let name = abi.and_then(|abi| abi.get_error_name(code).map(str::to_owned));
                 Some(ErrorDetails::Aborted {
                     contract,

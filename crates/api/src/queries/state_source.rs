@@ -157,7 +157,9 @@ impl StateSource {
                 return Ok(Some(block));
             }
             let block = history.read_block(height)?;
-            Ok(block.map(|block| self.stored_blocks.insert_block(&block.block)))
+            let block = block.map(|block| self.stored_blocks.insert_block(&block.block));
+            self.stored_blocks.evict_blocks(u64::MAX);
+            Ok(block)
         })
     }
 

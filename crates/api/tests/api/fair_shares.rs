@@ -8,7 +8,9 @@ use serde_json::json;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpSocket, TcpStream};
 
-use crate::server::{TestServer, create_client, create_config, run_with_config, send_request};
+use crate::server::{
+    TestServer, create_client, create_config, create_http2_client, run_with_config, send_request,
+};
 
 const MAX_BUFFERED_BYTES: u32 = 8 << 20;
 /// A masked binary frame that announces 512 KiB, and has no payload.
@@ -309,5 +311,72 @@ fn messages_that_are_announced_at_once_stay_within_the_memory_limit() {
             true
         })
         .await;
+    });
+}
+
+#[test]
+fn waits_for_admitted_transactions_outgrow_the_buffers_and_get_their_receipts() {
+    let config = ApiConfig {
+        max_buffered_bytes: 64 << 10,
+        ..create_config()
+    };
+    run_with_config(config, async |mut server| {
+        server.client = create_http2_client();
+        let (mut socket, mut requests) = (server.open_socket("receipts=none").await, Vec::new());
+        let mut batches = [Vec::new(), Vec::new()];
+        for _ in 0..200 {
+            let calls = ["player0", "player1"].map(|sender| server.chain.sign_roll(sender));
+            socket.submit_transaction(&calls[0]).await;
+            requests.push(server.submit_batch("wait=final", &calls[1..]));
+            for (batch, call) in batches.iter_mut().zip(calls) {
+                while !server.mempool.contains(&call.id()) {
+                    assert!(!requests.iter().any(|request| request.is_finished()));
+                    tokio::task::yield_now().await;
+                }
+                batch.push(call);
+            }
+        }
+        server.finalize_block(&batches[0]);
+        for _ in &batches[0] {
+            assert_eq!(socket.receive_message("result").await["status"], "final");
+        }
+        // The responses do count as buffers, so only a few are due at a time.
+        for batch in batches[1].chunks(10) {
+            server.finalize_block(batch);
+            for request in requests.drain(..batch.len()) {
+                assert_eq!(request.await.unwrap()[0]["status"], "final");
+            }
+        }
+    });
+}
+
+#[test]
+fn slow_reader_gets_its_receipt_without_the_cache_or_the_disk() {
+    run_with_small_buffers(async |mut server| {
+        let mut socket = server.open_socket("").await;
+        let (large, small) = (sign_large_batch(&server), server.chain.sign_roll("player2"));
+        for transaction in [&large[0], &small] {
+            socket.submit_transaction(transaction).await;
+            server.wait_until_pending(transaction).await;
+        }
+        server.finalize_block(&large[..1]);
+        // The session now waits for the client to read the large receipt.
+        socket.stream.get_ref().peek(&mut [0]).await.unwrap();
+        let mut observer = server.open_socket("").await;
+        observer
+            .start_subscription(1, json!({ "to_height": 2 }))
+            .await;
+        server.finalize_block(&[small]);
+        // The notices of a block precede its messages.
+        while observer.receive_message("block").await["block"]["height"] != 2 {}
+        server.finalize_empty_blocks(40);
+        let open_count = server.disk.get_open_count();
+        for height in [1, 2] {
+            assert_eq!(
+                socket.receive_message("result").await["receipt"]["height"],
+                height
+            );
+        }
+        assert_eq!(server.disk.get_open_count(), open_count);
     });
 }

@@ -35,6 +35,11 @@ fn append_api_metrics(scope: &RequestScope, text: &mut String) -> prometheus::Re
         "The highest value of meterchain_api_buffered_bytes",
         connections.get_peak_bytes(),
     )?;
+    add_gauge(
+        "wait_bytes",
+        "The memory of the waits for admitted transactions",
+        connections.get_total(Resource::WaitBytes),
+    )?;
     let help = "Connections closed to keep a resource within its limit";
     let evictions = IntCounterVec::new(
         Opts::new("meterchain_api_evictions_total", help),

@@ -28,7 +28,7 @@ use crate::feeds::submission::{
 use crate::feeds::transaction_tracker::{RESULT_BYTES, TransactionTracker, create_result};
 use crate::http::consistency::{REFUSAL_HEIGHT, wait_for_head};
 use crate::http::extract::{Path, Query, parse_query};
-use crate::http::request_body::RequestBody;
+use crate::http::request_body::{REQUEST_OVERHEAD_BYTES, RequestBody};
 use crate::http::request_scope::RequestScope;
 use crate::limits::{Lease, Resource};
 use crate::payload::Payload;
@@ -93,12 +93,15 @@ impl<'a> ResultSet<'a> {
         let mut undecided: HashMap<_, SmallVec<_>> = HashMap::default();
         for (index, result) in results.iter().enumerate() {
             if let Some(id) = (result.id).filter(|_| result.status != TransactionStatus::Refused) {
-                tracker.watch_transaction(id);
+                tracker.watch_transaction(id, result.status == TransactionStatus::Pending);
                 undecided.entry(id).or_default().push(index);
             }
         }
+        let is_admitted =
+            (results.iter()).any(|result| result.status == TransactionStatus::Pending);
+        let byte_count = REQUEST_OVERHEAD_BYTES + results.len() * RESULT_BYTES;
         Self {
-            lease: (caller.connection).acquire_lease(Resource::Bytes, results.len() * RESULT_BYTES),
+            lease: (caller.connection).acquire_wait_lease(byte_count, is_admitted),
             caller,
             tracker,
             results,
@@ -144,7 +147,7 @@ impl<'a> ResultSet<'a> {
             None => Ok(()),
         };
         // The notices of the latest applied block may not have arrived yet.
-        (self.undecided.keys()).for_each(|id| self.tracker.watch_transaction(*id));
+        (self.undecided.keys()).for_each(|id| self.tracker.watch_transaction(*id, false));
         self.take_decisions();
         while self.tracker.is_searching() {
             self.tracker.wait_for_progress().await?;
@@ -288,7 +291,7 @@ pub async fn answer_submission(caller: Caller, uri: Uri, body: RequestBody) -> A
     let results = set.results;
     let has_refusal = (results.iter()).any(|result| result.status == TransactionStatus::Refused);
     let mut response =
-        Payload::from_json(&SubmissionResults { results }).into_leased_response(set.lease);
+        Payload::from_json(&SubmissionResults { results }).into_response(&caller.connection);
     if has_refusal {
         response.headers_mut().insert(REFUSAL_HEIGHT, height.into());
     }
@@ -363,6 +366,6 @@ pub async fn get_transaction(
         TransactionResult {
             error: Some(body), ..
         } => Err(ApiError::from_search_failure(body)),
-        result => Ok(Payload::from_json(&result).into_leased_response(set.lease)),
+        result => Ok(Payload::from_json(&result).into_response(&caller.connection)),
     }
 }

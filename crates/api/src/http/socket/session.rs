@@ -272,7 +272,7 @@ impl Session {
                 let mut result = create_refused_result(Some(id), error.clone());
                 if may_be_decided(&self.caller.context, &head.chain_state, &id) {
                     if allows_lookups {
-                        self.tracker.watch_transaction(id);
+                        self.tracker.watch_transaction(id, false);
                         continue;
                     }
                     result.status = TransactionStatus::Unknown;
@@ -289,7 +289,7 @@ impl Session {
         let (caller, amount) = (self.caller.clone(), transactions.len() * RESULT_BYTES);
         let lease = (caller.connection).acquire_lease(Resource::Bytes, byte_count + amount);
         for transaction in &transactions {
-            self.tracker.watch_transaction(transaction.id());
+            self.tracker.watch_transaction(transaction.id(), true);
         }
         // Only a refusal wakes the session, whose memory has left the processor's cache by then.
         let inbox = self.tracker.inbox.clone();
@@ -320,7 +320,7 @@ impl Session {
                     return Err(ApiError::batch_too_large(ids.len()).into());
                 }
                 self.caller.charge_requests(ids.len().saturating_sub(1))?;
-                (ids.into_iter()).for_each(|id| self.tracker.watch_transaction(id));
+                (ids.into_iter()).for_each(|id| self.tracker.watch_transaction(id, false));
                 Ok(())
             }
             Ok(ClientMessage::Subscribe(request)) => self.add_subscription(*request),
