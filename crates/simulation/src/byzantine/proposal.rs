@@ -31,6 +31,7 @@ use crate::client::TransactionGenerator;
 use crate::runtime::ProcessContext;
 
 const PARENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_REPLACEMENT_COUNT: usize = 8;
 const PARENT_POLL_COUNT: usize = 30;
 
 /// One turn of a Byzantine leader.
@@ -117,7 +118,11 @@ impl Turn {
         };
         let [block, other_block] =
             [(); 2].map(|()| self.build_block(&parent, claimed_slot, context.random()));
-        let Some(block) = self.alter_block(&parent, block, attack) else {
+        // Whether a block suits a forgery can depend on its draw.
+        let replacements = (0..MAX_REPLACEMENT_COUNT)
+            .map(|_| self.build_block(&parent, claimed_slot, context.random()));
+        let mut blocks = std::iter::once(block).chain(replacements);
+        let Some(block) = blocks.find_map(|block| self.alter_block(&parent, block, attack)) else {
             return;
         };
         producer.attack_count.fetch_add(1, Ordering::Relaxed);

@@ -45,18 +45,20 @@ fn at_most_one_of_two_blocks_for_a_view_becomes_final() {
 
 /// While one honest producer is down, views are both notarized and nullified, and honest leaders
 /// extend those blocks. A Byzantine leader abandons them all by extending the last final block.
+/// About half of all schedules reach that. Each one that is tried must pass the checker.
 #[test]
 fn byzantine_leader_abandons_a_notarized_branch() {
-    let mut scenario = Scenario {
-        byzantine_styles: vec![VotingStyle::LateEcho; 2],
-        attacks: vec![Attack::MismatchedChunks],
-        ..Scenario::new(1, 7, 30_000)
+    let has_deep_switch = |seed| {
+        let mut scenario = Scenario {
+            byzantine_styles: vec![VotingStyle::LateEcho; 2],
+            attacks: vec![Attack::MismatchedChunks],
+            ..Scenario::new(seed, 7, 30_000)
+        };
+        scenario.add_fault(2_000, 26_000, [6], Fault::Pause);
+        let report = run_checked(&scenario);
+        (2..8).any(|depth| report.get_count(&format!("fork_switch.depth_{depth}")) > 0)
     };
-    scenario.add_fault(2_000, 26_000, [6], Fault::Pause);
-    let report = run_checked(&scenario);
-    let has_deep_switch =
-        (2..8).any(|depth| report.get_count(&format!("fork_switch.depth_{depth}")) > 0);
-    assert!(has_deep_switch, "{:#?}", report.counters);
+    assert!((1..=16).any(has_deep_switch));
 }
 
 /// While one honest producer is down, blocks are notarized and not final. Players send 72 MiB meanwhile.
