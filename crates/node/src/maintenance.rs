@@ -16,14 +16,20 @@ const CHECKPOINT_INTERVAL: Range<Duration> = Duration::from_secs(4)..Duration::f
 /// Changed pages cannot be evicted, so catching up or a burst of writes brings
 /// a checkpoint forward.
 const MAX_BLOCKS_PER_CHECKPOINT: u64 = 32;
-const UNSTORED_BYTES_PER_CHECKPOINT: usize = 128 << 20;
 const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_UNSTORED_BYTES: usize = 3 * UNSTORED_BYTES_PER_CHECKPOINT;
+/// Replay waits once the changes exceed this multiple of [`compute_due_bytes`].
+const MAX_UNSTORED_FACTOR: usize = 3;
+
+/// Returns the memory of the changes at which a checkpoint is due. More cores change more of the
+/// state in the same time, and frequent checkpoints would write the same pages again and again.
+fn compute_due_bytes(state_store: &StateStore) -> usize {
+    (32 << 20) * state_store.get_thread_count().max(4)
+}
 
 /// Writes a checkpoint on the calling thread if the background ones have fallen far behind. This
 /// slows replay to the speed of the disk instead of exhausting the memory.
 pub(crate) fn limit_unstored_bytes(state_store: &StateStore) -> Result<(), LocalFault> {
-    if state_store.get_unstored_bytes() > MAX_UNSTORED_BYTES {
+    if state_store.get_unstored_bytes() > MAX_UNSTORED_FACTOR * compute_due_bytes(state_store) {
         state_store.checkpoint()?;
     }
     Ok(())
@@ -31,9 +37,9 @@ pub(crate) fn limit_unstored_bytes(state_store: &StateStore) -> Result<(), Local
 
 /// Returns 0 while checkpoints keep up, and 1 when [`limit_unstored_bytes`] starts to block.
 pub(crate) fn compute_checkpoint_backlog(state_store: &StateStore) -> f64 {
-    let excess_bytes =
-        (state_store.get_unstored_bytes()).saturating_sub(UNSTORED_BYTES_PER_CHECKPOINT);
-    excess_bytes as f64 / (MAX_UNSTORED_BYTES - UNSTORED_BYTES_PER_CHECKPOINT) as f64
+    let due_bytes = compute_due_bytes(state_store);
+    let excess_bytes = state_store.get_unstored_bytes().saturating_sub(due_bytes);
+    excess_bytes as f64 / ((MAX_UNSTORED_FACTOR - 1) * due_bytes) as f64
 }
 
 /// Returns whether `producer_key` leads one of the next views. No quorum needs a slow voter, but
@@ -57,7 +63,7 @@ pub(crate) async fn run_checkpoints(
         let due_height = final_state.borrow().header.height + MAX_BLOCKS_PER_CHECKPOINT;
         let is_due = |state: &ChainState| {
             state.header.height >= due_height
-                || state_store.get_unstored_bytes() >= UNSTORED_BYTES_PER_CHECKPOINT
+                || state_store.get_unstored_bytes() >= compute_due_bytes(&state_store)
         };
         context.sleep(MIN_CHECKPOINT_INTERVAL).await;
         tokio::select! {

@@ -115,7 +115,7 @@ fn walk_to_pages<'a, const PREFETCHES_SIBLINGS: bool>(
 }
 
 #[inline]
-fn prefetch_whole_node(node: &Node) {
+pub(crate) fn prefetch_whole_node(node: &Node) {
     match node {
         Node::Inner(inner) => prefetch_value(&**inner),
         _ => prefetch_node(node),

@@ -52,9 +52,10 @@ impl StateBuilder {
             min_segments: SegmentIds::default(),
             leaf_stream: Stream::Old,
             written_pages: &mut Vec::new(),
+            leaves: Default::default(),
         };
         if let Some(updated) = updated {
-            *root = Some(builder.write_root(&updated, true)?.reference);
+            *root = Some(builder.write_root(&updated, true, workers)?.reference);
         }
         Ok(())
     }

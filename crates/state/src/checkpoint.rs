@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use meterchain_platform::WorkerPool;
 use meterchain_types::{Commitment, Hash, LocalFault};
 
 use crate::{
@@ -12,7 +13,11 @@ use crate::{
     page_builder::{PageBuilder, fits_leaf_page},
     pager::Page,
     state::{Backing, Trees},
+    tree::join_on_workers,
 };
+
+/// Fewer changed nodes are not worth a task of their own.
+const MIN_TASK_MEMORY_BYTES: usize = 256 << 10;
 
 /// The top pages of a stored state.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -107,7 +112,10 @@ impl Checkpoint {
             generation,
             trees: Trees::EMPTY,
         };
-        Ok((checkpoint, State::from_trees(reader.trees, Some(backing))))
+        Ok((
+            checkpoint,
+            State::from_trees(reader.trees.clone(), Some(backing)),
+        ))
     }
 
     /// Returns the lease on the segments of the stored state.
@@ -139,8 +147,9 @@ impl Checkpoint {
                 min_segments,
                 leaf_stream: Stream::Young,
                 written_pages: &mut written_pages,
+                leaves: Default::default(),
             };
-            builder.write_root(root, false)
+            builder.write_root(root, false, &state.workers)
         })?;
         let pages = written_pages.iter().map(|page| {
             let reference = page.reference;
@@ -181,7 +190,8 @@ impl State {
             return state;
         };
         state.trees = self.trees.map_roots(|commitment, root| {
-            replace_stored_nodes(commitment, root, &generations).unwrap_or_else(|| root.clone())
+            replace_stored_nodes(commitment, root, &generations, &self.workers)
+                .unwrap_or_else(|| root.clone())
         });
         // A page that the checkpoint merged with another has no replacement. The next one moves it.
         let min_segments = newest.lease.get_oldest_segments();
@@ -199,6 +209,7 @@ fn replace_stored_nodes(
     commitment: Commitment,
     node: &Node,
     generations: &[&Arc<Generation>],
+    workers: &WorkerPool,
 ) -> Option<Node> {
     if let Some(page) = find_page(&node.get_summary().hash, generations) {
         return Some(Node::Page(page));
@@ -208,10 +219,12 @@ fn replace_stored_nodes(
         _ => return None,
     };
     let [left, right] = &inner.children;
-    let children = match (
-        replace_stored_nodes(commitment, left, generations),
-        replace_stored_nodes(commitment, right, generations),
-    ) {
+    let replace = |child| move || replace_stored_nodes(commitment, child, generations, workers);
+    let replaced = match left.get_memory_bytes().min(right.get_memory_bytes()) {
+        MIN_TASK_MEMORY_BYTES.. => join_on_workers(workers, replace(left), replace(right)),
+        _ => (replace(left)(), replace(right)()),
+    };
+    let children = match replaced {
         (None, None) => return None,
         (new_left, new_right) => [
             new_left.unwrap_or_else(|| left.clone()),

@@ -33,6 +33,7 @@ mod past_state;
 mod path;
 mod prefetch;
 mod proof;
+mod reclaim;
 mod record;
 mod scan;
 mod state;

@@ -1,8 +1,9 @@
 //! Cuts the changed nodes of a tree into pages, and moves the pages of segments that are collected.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
-use meterchain_types::{Commitment, LocalFault};
+use meterchain_platform::WorkerPool;
+use meterchain_types::{Commitment, Hash, LocalFault};
 
 use crate::{
     Location, SegmentIds, StoredBytes, Stream, Summary,
@@ -20,10 +21,18 @@ const MAX_HASHED_LEAF_PAGE_BYTES: usize = 1024;
 const MAX_TALL_CHILD_PAGES: u16 = 32;
 /// Lower children branch off a long path. Holding many keeps that path within few pages.
 const MAX_CHILD_PAGES: u16 = 256;
+/// This many leaf pages for each worker are encoded at a time. A block's hashing can have to wait for them.
+const ENCODED_PAGES_PER_WORKER: usize = 64;
 
 /// Appends pages to a store.
 pub trait PageWriter {
-    /// Appends `page` to `stream`.
+    /// Returns the function that gives a page its stored form, which a [`PageReader`](crate::PageReader)
+    /// reverses. It can run on any thread.
+    fn get_encoder(&self) -> fn(&[u8]) -> Vec<u8> {
+        <[u8]>::to_vec
+    }
+
+    /// Appends `page`, in its stored form, to `stream`.
     fn append_page(&mut self, stream: Stream, page: &[u8]) -> Result<Location, LocalFault>;
 
     /// Appends a copy of the page at `location` to [`Stream::Old`].
@@ -75,11 +84,72 @@ pub(crate) struct PageBuilder<'a> {
     /// The stream of new leaf pages.
     pub leaf_stream: Stream,
     pub written_pages: &'a mut Vec<Arc<Page>>,
+    pub leaves: LeafQueue,
+}
+
+/// The changed subtrees that become leaf pages, in tree order. Workers encode them ahead of the builder.
+#[derive(Default)]
+pub(crate) struct LeafQueue {
+    workers: WorkerPool,
+    /// They precede `waiting`.
+    encoded: VecDeque<(Hash, Result<Vec<u8>, LocalFault>)>,
+    waiting: VecDeque<Node>,
+}
+
+impl LeafQueue {
+    fn new(commitment: Commitment, root: &Node, workers: &WorkerPool) -> Self {
+        let (mut stack, mut waiting) = (vec![root], VecDeque::new());
+        while let Some(node) = stack.pop() {
+            match node {
+                Node::Page(_) => {}
+                Node::Inner(inner) if !fits_leaf_page(commitment, &inner.summary) => {
+                    stack.extend(inner.children.iter().rev());
+                }
+                _ => waiting.push_back(node.clone()),
+            }
+        }
+        Self {
+            workers: workers.clone(),
+            encoded: VecDeque::new(),
+            waiting,
+        }
+    }
+
+    /// Returns the stored form of the leaf page of `node`.
+    fn take_page(
+        &mut self,
+        node: &Node,
+        tree: Tree<'_>,
+        encoder: fn(&[u8]) -> Vec<u8>,
+    ) -> Result<Vec<u8>, LocalFault> {
+        let encode_leaf = |node: &Node| {
+            let mut records = Vec::with_capacity(node.get_summary().byte_count);
+            tree.append_records(node, &mut records)?;
+            Ok(encoder(&records))
+        };
+        if self.encoded.is_empty() {
+            let count = ENCODED_PAGES_PER_WORKER.saturating_mul(self.workers.thread_count());
+            let nodes = self.waiting.drain(..count.min(self.waiting.len()));
+            let encode = |node: Node| (node.get_summary().hash, encode_leaf(&node));
+            self.encoded = self.workers.map(nodes, encode).into();
+        }
+        // A subtree inside a page that is being moved is not in the queue.
+        (self
+            .encoded
+            .pop_front_if(|(hash, _)| *hash == node.get_summary().hash))
+        .map_or_else(|| encode_leaf(node), |(_, page)| page)
+    }
 }
 
 impl PageBuilder<'_> {
     /// Stores the tree `root`, and returns its top page. With `is_cold`, no page enters the cache.
-    pub fn write_root(&mut self, root: &Node, is_cold: bool) -> Result<Arc<Page>, LocalFault> {
+    pub fn write_root(
+        &mut self,
+        root: &Node,
+        is_cold: bool,
+        workers: &WorkerPool,
+    ) -> Result<Arc<Page>, LocalFault> {
+        self.leaves = LeafQueue::new(self.tree.commitment, root, workers);
         let fragment = self.write_node(root, is_cold)?;
         match self.close_fragment(fragment)?.node {
             Node::Page(page) => Ok(page),
@@ -116,9 +186,8 @@ impl PageBuilder<'_> {
     #[inline(never)]
     fn write_leaf_page(&mut self, node: &Node, is_cold: bool) -> FragmentResult {
         let summary = node.get_summary();
-        let mut records = Vec::with_capacity(summary.byte_count);
-        self.tree.append_records(node, &mut records)?;
-        let location = self.writer.append_page(self.leaf_stream, &records)?;
+        let page = (self.leaves).take_page(node, self.tree, self.writer.get_encoder())?;
+        let location = self.writer.append_page(self.leaf_stream, &page)?;
         // After removals, the subtree can still contain the pages that this one replaces.
         let is_reusable = !is_cold && node.get_oldest_segments() == SegmentIds::NONE;
         Ok(self.add_leaf_page(
@@ -203,7 +272,8 @@ impl PageBuilder<'_> {
         }
         let mut bytes = Vec::new();
         encode_index_page(&fragment.node, &mut bytes);
-        let location = self.writer.append_page(Stream::Young, &bytes)?;
+        let page = self.writer.get_encoder()(&bytes);
+        let location = self.writer.append_page(Stream::Young, &page)?;
         let reference = PageReference {
             summary: fragment.node.get_summary(),
             height: fragment.height,

@@ -49,6 +49,11 @@ impl<'a> Record<'a> {
         std::iter::from_fn(move || Self::read(&mut records))
     }
 
+    pub(crate) fn compute_length(key: &[u8], value: &[u8]) -> usize {
+        (key.len().saturating_add(value.len()))
+            .saturating_add(size_of::<u16>().saturating_add(size_of::<u32>()))
+    }
+
     /// Appends the record of `key` and `value` to `output`.
     pub fn write(key: &[u8], value: &[u8], output: &mut Vec<u8>) -> Result<(), LocalFault> {
         let (key_bytes, value_bytes) = (key.len(), value.len());

@@ -13,6 +13,7 @@ use crate::{
     checkpoint::Generation,
     lookup::{count_shared_nodes, look_up_key},
     node::{Entry, Node},
+    reclaim::release_tree,
     scan::KeyRange,
     tree::Tree,
     update::Updater,
@@ -178,6 +179,17 @@ pub struct State {
     pub(crate) trees: Trees<Node>,
     /// `None` for a state that exists only in memory.
     pub(crate) backing: Option<Backing>,
+    /// The pool of the latest `apply`, which also does the work of storing the state.
+    pub(crate) workers: WorkerPool,
+}
+
+impl Drop for State {
+    fn drop(&mut self) {
+        let Trees { ordered, hashed } = std::mem::replace(&mut self.trees, Trees::EMPTY);
+        for root in ordered.into_iter().chain(hashed.flatten()) {
+            release_tree(root, &self.workers);
+        }
+    }
 }
 
 impl State {
@@ -188,7 +200,11 @@ impl State {
     }
 
     pub(crate) fn from_trees(trees: Trees<Node>, backing: Option<Backing>) -> Self {
-        Self { trees, backing }
+        Self {
+            trees,
+            backing,
+            workers: WorkerPool::inline(),
+        }
     }
 
     pub(crate) fn get_tree(&self, commitment: Commitment) -> Tree<'_> {
@@ -232,6 +248,11 @@ impl State {
         Summary::from_root(self.trees.get_committed_root())
     }
 
+    /// Returns the pool that computed this state, or the inline pool.
+    pub fn get_workers(&self) -> &WorkerPool {
+        &self.workers
+    }
+
     /// Returns a running total over this state's ancestors. Its growth since a checkpoint estimates
     /// the memory of the changes, which cannot be evicted before the next checkpoint.
     pub fn get_dirtied_bytes(&self) -> usize {
@@ -270,19 +291,23 @@ impl State {
         writes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>,
         workers: &WorkerPool,
     ) -> Result<Self, LocalFault> {
-        let changes = ChangeSet::from_writes(writes)?;
-        let mut state = self.adopt_stored_pages();
-        let previous_bytes = state.get_memory_bytes();
-        let update_ordered_tree = || state.update_ordered_tree(&changes, workers);
-        let (ordered, hashed) = match &state.trees.hashed {
+        let changes = ChangeSet::from_writes(Vec::from_iter(writes), workers)?;
+        let adopted = self.adopt_stored_pages();
+        let previous_bytes = adopted.get_memory_bytes();
+        let update_ordered_tree = || adopted.update_ordered_tree(&changes, workers);
+        let (ordered, hashed) = match &adopted.trees.hashed {
             None => (update_ordered_tree(), None),
             Some(root) => workers.join(update_ordered_tree, || {
-                Some(state.update_hashed_tree(root.as_ref(), &changes, workers))
+                Some(adopted.update_hashed_tree(root.as_ref(), &changes, workers))
             }),
         };
-        state.trees = Trees {
-            ordered: ordered?,
-            hashed: hashed.transpose()?,
+        let mut state = Self {
+            trees: Trees {
+                ordered: ordered?,
+                hashed: hashed.transpose()?,
+            },
+            backing: adopted.backing.clone(),
+            workers: workers.clone(),
         };
         let added_bytes = (state.get_memory_bytes().saturating_sub(previous_bytes))
             .saturating_add(changes.as_bytes().len());

@@ -16,8 +16,10 @@ use crate::{
 /// A subtree of the ordered tree with records of at most this length is one bucket. The limit is
 /// part of the root's definition.
 pub(crate) const MAX_BUCKET_BYTES: usize = 1024;
-/// Below this number of entries, waking a worker costs more than it saves.
-const MIN_PARALLEL_ENTRIES: usize = 512;
+/// Below this number of entries, sharing the work with another thread costs more than it saves.
+const MIN_PARALLEL_ENTRIES: usize = 96;
+/// The same for the smaller of two tasks. It also keeps the pool's frames off a long path.
+const MIN_TASK_ENTRIES: usize = 8;
 
 /// The end of a path.
 pub(crate) struct PathEnd {
@@ -253,7 +255,10 @@ pub(crate) fn join_tasks<T: Send>(
     left: impl FnOnce() -> T + Send,
     right: impl FnOnce() -> T + Send,
 ) -> (T, T) {
-    if inputs[0].len().min(inputs[1].len()) >= const { MIN_PARALLEL_ENTRIES / 2 } {
+    let [left_count, right_count] = inputs.map(<[_]>::len);
+    if left_count.min(right_count) >= MIN_TASK_ENTRIES
+        && left_count.saturating_add(right_count) >= MIN_PARALLEL_ENTRIES
+    {
         join_on_workers(workers, left, right)
     } else {
         (left(), right())
@@ -262,7 +267,7 @@ pub(crate) fn join_tasks<T: Send>(
 
 /// The jobs stay out of the frames of a deep, serial recursion.
 #[inline(never)]
-fn join_on_workers<T: Send>(
+pub(crate) fn join_on_workers<T: Send>(
     workers: &WorkerPool,
     left: impl FnOnce() -> T + Send,
     right: impl FnOnce() -> T + Send,

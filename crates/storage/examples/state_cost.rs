@@ -276,8 +276,8 @@ fn main() -> Result<()> {
         generator_time += start.elapsed();
         let start = Instant::now();
         state = state.apply_entries(distinct_writes, &workers)?;
-        apply_times.push(start.elapsed());
         finalize_state(&store, height, &state);
+        apply_times.push(start.elapsed());
         if height % BLOCKS_PER_CHECKPOINT == 0 {
             let start = Instant::now();
             store.checkpoint()?;
@@ -295,7 +295,7 @@ fn main() -> Result<()> {
     ]
     .map(|time| time.as_secs_f64() * 1e6 / key_count as f64);
     let statistics = store.get_statistics();
-    println!("apply per block: median {median:.2?}, p99 {p99:.2?}");
+    println!("apply and finalize per block: median {median:.2?}, p99 {p99:.2?}");
     println!(
         "per key: read {read:.2} us, apply {apply:.2} us, checkpoint {checkpoint:.2} us, CPU of all threads {cpu:.2} us, {} bytes written, {:.3} pages read",
         (read_counter("/proc/self/io", "wchar:")? - start_written_bytes) / key_count as u64,

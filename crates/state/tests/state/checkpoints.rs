@@ -250,6 +250,37 @@ fn scan_after_a_mass_removal_reads_only_the_remaining_pages() {
 }
 
 #[test]
+fn workers_store_the_same_pages_as_one_thread() {
+    let entries = Vec::from_iter(create_numbered_writes(120_000));
+    let [expected, actual] = [1, 4].map(|thread_count| {
+        let workers = WorkerPool::new(thread_count).unwrap();
+        let (mut store, mut state) = Store::create(Commitment::Ordered, 1 << 30);
+        for step in [1, 7, 40, 5_000] {
+            // The stride is coprime to the number of entries, so the keys are distinct and unsorted.
+            let writes = (0..entries.len() / step).map(|index| {
+                let (key, value) = &entries[index * 7_919 % entries.len()];
+                (
+                    &key[..],
+                    value
+                        .as_deref()
+                        .filter(|_| step != 40)
+                        .map(|value| &value[step % 3..]),
+                )
+            });
+            let previous = state.clone();
+            state = state.apply_entries(writes, &workers).unwrap();
+            // The next state adopts pages of an ancestor, and the last checkpoint also moves some.
+            store.write_checkpoint(&previous, 1);
+        }
+        store.write_checkpoint(&state, 1);
+        let pages = store.log.pages.lock().clone();
+        (store.stored.clone(), pages)
+    });
+    assert_eq!(actual.0, expected.0);
+    assert!(actual.1 == expected.1);
+}
+
+#[test]
 fn appending_to_a_large_table_writes_one_path_of_pages() {
     let (mut store, mut state) = Store::create(Commitment::Ordered, 0);
     for range in [0..200_000_u64, 200_000..200_050] {

@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 pub use self::import::StateImport;
 use self::{
     collection::Collector,
-    page_log::{PageLog, Segments, convert_error},
+    page_log::{PageLog, Segments, compress_page, convert_error},
     past_heights::{ChangeCache, PastHeights},
     record::{CheckpointRecord, StateRecord},
 };
@@ -241,6 +241,11 @@ impl StateStore {
         dirtied_bytes.saturating_sub(self.0.stored_dirtied_bytes.load(Relaxed))
     }
 
+    /// Returns the number of threads that computed the newest final state, and that will store it.
+    pub fn get_thread_count(&self) -> usize {
+        self.0.latest.lock().state.get_workers().thread_count()
+    }
+
     /// Returns the operations among which the reads that wait for the disk count.
     pub fn get_disk_operations(&self) -> meterchain_platform::DiskOperations {
         self.0.pager.get_disk_operations()
@@ -292,9 +297,12 @@ impl StateStore {
         };
         let min_segments = collector.select_min_segments();
         let unstored_changes = self.0.latest.lock().past_heights.list_unstored(height);
-        let change_locations: Vec<_> = (unstored_changes.iter())
-            .map(|(_, changes)| stored.log.append_page(Stream::Young, changes.as_bytes()))
-            .collect::<Result<_, _>>()?;
+        let (workers, mut change_locations) = (state.get_workers(), Vec::new());
+        for batch in unstored_changes.chunks(workers.thread_count()) {
+            for page in workers.map(batch, |(_, changes)| compress_page(changes.as_bytes())) {
+                change_locations.push(stored.log.append_page(Stream::Young, &page)?);
+            }
+        }
         let pending = (stored.checkpoint).write_state(&state, min_segments, &mut stored.log)?;
         let active = StateRecord::new(header, pending.stored.clone())?;
         stored.update_record(&*self.0.files, |record| {

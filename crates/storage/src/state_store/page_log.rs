@@ -33,11 +33,10 @@ pub(super) fn convert_error(error: io::Error) -> LocalFault {
     }
 }
 
-/// Appends the stored form of `page` to `output`.
-pub(super) fn compress_page(page: &[u8], output: &mut Vec<u8>) {
+/// Returns the stored form of `page`.
+pub(super) fn compress_page(page: &[u8]) -> Vec<u8> {
     let compressed = lz4_flex::compress_prepend_size(page);
-    output.extend_from_slice(&crc32fast::hash(&compressed).to_le_bytes());
-    output.extend_from_slice(&compressed);
+    [&crc32fast::hash(&compressed).to_le_bytes()[..], &compressed].concat()
 }
 
 /// The inverse of [`compress_page`]. Returns `None` if `stored` is damaged.
@@ -321,38 +320,34 @@ impl PageLog {
         }
         Ok(())
     }
+}
 
-    fn append_with(
-        &mut self,
-        stream: Stream,
-        write_page: impl FnOnce(&mut Vec<u8>),
-    ) -> Result<Location, LocalFault> {
+impl PageWriter for PageLog {
+    fn get_encoder(&self) -> fn(&[u8]) -> Vec<u8> {
+        compress_page
+    }
+
+    fn append_page(&mut self, stream: Stream, page: &[u8]) -> Result<Location, LocalFault> {
         let (end, buffer) = (
             self.ends[stream as usize],
             &mut self.buffers[stream as usize],
         );
         let start = buffer.len();
-        write_page(buffer);
+        buffer.extend_from_slice(page);
         let location = Location {
             stream,
             segment_id: end.segment_id,
             offset: end.length + start as u32,
-            length: (buffer.len() - start) as u32,
+            length: page.len() as u32,
         };
         if buffer.len() >= BYTES_PER_SYNC.min(self.segment_bytes as usize) {
             self.sync_stream(stream)?;
         }
         Ok(location)
     }
-}
-
-impl PageWriter for PageLog {
-    fn append_page(&mut self, stream: Stream, page: &[u8]) -> Result<Location, LocalFault> {
-        self.append_with(stream, |buffer| compress_page(page, buffer))
-    }
 
     fn copy_page(&mut self, location: &Location) -> Result<Location, LocalFault> {
         let stored = self.segments.read_stored_page(location)?;
-        self.append_with(Stream::Old, |buffer| buffer.extend_from_slice(&stored))
+        self.append_page(Stream::Old, &stored)
     }
 }

@@ -63,8 +63,7 @@ impl CheckpointRecord {
     }
 
     pub fn write(&self, files: &dyn FileSystem) -> Result<(), LocalFault> {
-        let mut stored = Vec::new();
-        compress_page(&encode(self), &mut stored);
+        let stored = compress_page(&encode(self));
         let replace_file = || {
             let file = create_temporary_file(files, TEMPORARY_FILE_NAME)?;
             file.write_at(0, &stored)?;

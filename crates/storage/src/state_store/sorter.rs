@@ -98,8 +98,7 @@ impl RecordSorter {
         let mut ranges = Vec::new();
         let records = records.map(|record| Ok(record.encoded));
         write_chunks(records, self.run_bytes / CHUNKS_PER_RUN, |chunk| {
-            let (start, mut stored) = (self.file_length, Vec::new());
-            compress_page(chunk, &mut stored);
+            let (start, stored) = (self.file_length, compress_page(chunk));
             self.file_length += stored.len() as u64;
             ranges.push(start..self.file_length);
             self.file.write_at(start, &stored).map_err(convert_error)
