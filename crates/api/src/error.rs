@@ -59,7 +59,7 @@ impl ApiError {
     /// Restores the error of a search of the history from its `body`.
     pub fn from_search_failure(body: ErrorBody) -> Self {
         let status = match (body.code.as_str(), body.retryable) {
-            (ARCHIVE_ERROR_CODE, _) => StatusCode::SERVICE_UNAVAILABLE,
+            (ARCHIVE_ERROR_CODE | "not_ready", _) => StatusCode::SERVICE_UNAVAILABLE,
             (_, true) => StatusCode::INTERNAL_SERVER_ERROR,
             (_, false) => StatusCode::GONE,
         };

@@ -3,6 +3,7 @@
 
 mod archive;
 mod config_file;
+mod confirmation;
 mod copy_detection;
 mod data_directory;
 mod disk_full;

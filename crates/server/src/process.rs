@@ -19,6 +19,7 @@ use tokio::net::TcpListener;
 use tracing::{info, warn};
 
 use crate::archive;
+use crate::confirmation::{ConfirmingListener, mark_empty_directory};
 use crate::data_directory::DataDirectory;
 use crate::disk_full::{diagnose_full_disk, install_panic_hook};
 use crate::fault_controls::FaultInjector;
@@ -93,6 +94,10 @@ fn run_runtime(config: NodeConfig) -> anyhow::Result<()> {
             .get()
             .min(MAX_DEFAULT_WORKER_THREADS),
     );
+    // Without seeds, the operator's choice of an archive is the only statement about the live branch.
+    if !config.relay.seeds.is_empty() {
+        mark_empty_directory(directory.get_path()).context("cannot write to the data directory")?;
+    }
     archive::catch_up_at_startup(&config, &directory, thread_count);
     let runtime_config = runtime::Config::new()
         .with_worker_threads(thread_count.div_ceil(2).max(2))
@@ -201,17 +206,19 @@ async fn serve_node(
         is_devnet,
     };
     let api = Api::new(config.api.clone(), services, node.final_state().clone());
+    let final_height = node.final_state().header.height;
+    let listener = ConfirmingListener::new(api.clone(), directory.get_path(), final_height)?;
     repairer.start_thread()?;
     archive::start_threads(&config, &history, &node.snapshots, &api, anchor)?;
     let api_listener = TcpListener::bind(config.api_address)
         .await
         .with_context(|| format!("cannot listen on api_address {}", config.api_address))?;
-    info!(name = config.name, api_address = %config.api_address, height = node.final_state().header.height, "started");
+    info!(name = config.name, api_address = %config.api_address, height = final_height, "started");
 
     tokio::select! {
         biased;
         result = handle_signals(&api) => result.context("cannot handle signals"),
-        result = node.run(context, Arc::new(api.clone())) => result,
+        result = node.run(context, Arc::new(listener)) => result,
         result = api.clone().serve(api_listener) => result.context("the HTTP API failed"),
     }
 }

@@ -41,9 +41,10 @@ so no producer can start early.
 | Take the archive's last slot | It is only a lower bound, because the newest blocks are not archived. It serves as a check: if it is ahead of the clock, the command refuses to guess |
 | Producers refuse expiries up to the slot, and the chain runs meanwhile | Clients can send nothing for as long, and every node needs the slot |
 | Mark new transactions by their salt | Programs of 0.4.0 would stop on a version whose rules they follow |
-| Require `--last-slot` | It breaks every existing procedure, and an operator without the value would enter the present time, which is the default |
+| Record the highest slot beside the key | The documented service cannot write there, and a record from a backup or from a producer that was down is again only a lower bound |
+| **Require `--last-slot`** | Kept, after it was first rejected because it breaks the earlier procedure. The default was "now", a guess that ran lost transactions again after a clock step. The command now refuses, and names the question. `--last-slot now` states that the clocks were never ahead |
 
-What remains: before version 5, with the clocks ahead, no archive that shows it and no `--last-slot`, the wait of 5 minutes is too short.
+What remains before version 5 is a false statement by the operator, which by the argument above no node can detect.
 
 ## Positions
 

@@ -156,6 +156,8 @@ fn search_history(
     decoder: &mut ReceiptDecoder<'_>,
 ) -> ApiResult<Option<Decision>> {
     let history = context.source.select_history(reads_archive);
+    // A backfill can extend the history during the search, and pruning can shorten it.
+    let was_covered = history.covers_lifetime(id.expiry_slot())?;
     if let Some(stored) = history.find_transaction(&id)? {
         return Ok(Some(create_final_decision(
             (&stored).into(),
@@ -163,8 +165,9 @@ fn search_history(
             decoder,
         )));
     }
-    // Checked after the search, because pruning may run in between.
-    if !state.history.contains(&id) && history.covers_lifetime(id.expiry_slot())? {
+    if !state.history.contains(&id) && was_covered && history.covers_lifetime(id.expiry_slot())? {
+        // A stale node can have missed a recovery, after which the transaction has run.
+        context.source.get_head().check_fresh()?;
         let result = create_result(Some(id), TransactionStatus::Expired);
         return Ok(Some(create_state_decision(state, result)));
     }

@@ -15,6 +15,8 @@ pub enum SyncPhase {
     /// It has not caught up since its start.
     #[default]
     Starting,
+    /// It has never caught up since it was empty, so its blocks can be those of an abandoned branch.
+    Unconfirmed,
     /// It knows of no fault.
     Current,
     /// Peers are several final blocks ahead.
@@ -86,7 +88,7 @@ impl NodeHealth {
             is_stale: phase != SyncPhase::Current || age > max_age,
             is_lagging: phase == SyncPhase::Lagging,
             has_diverged: matches!(phase, SyncPhase::Diverged | SyncPhase::Conflicted),
-            may_be_abandoned: phase == SyncPhase::Conflicted,
+            may_be_abandoned: matches!(phase, SyncPhase::Unconfirmed | SyncPhase::Conflicted),
             can_serve_sockets: matches!(phase, SyncPhase::Current | SyncPhase::Lagging),
         }
     }

@@ -249,6 +249,7 @@ fn each_phase_permits_only_its_answers() {
     run_test(async |server| {
         for (phase, expected) in [
             (SyncPhase::Starting, [503, 503, 200]),
+            (SyncPhase::Unconfirmed, [503, 503, 503]),
             (SyncPhase::Current, [200, 200, 200]),
             (SyncPhase::Lagging, [503, 200, 200]),
             (SyncPhase::Isolated, [503, 200, 200]),
@@ -267,5 +268,21 @@ fn each_phase_permits_only_its_answers() {
                 has_diverged
             );
         }
+    });
+}
+
+#[test]
+fn stale_node_reports_no_transaction_as_expired() {
+    run_test(async |mut server| {
+        let path = format!(
+            "/v1/transactions/{}",
+            server.chain.sign_roll("player0").id()
+        );
+        server.chain.next_slot += 7_200;
+        server.finalize_block(&[]);
+        server.set_phase(SyncPhase::Isolated);
+        assert_eq!(get_error(server.build_get(&path)).await, "503 not_ready");
+        server.set_phase(SyncPhase::Current);
+        assert_eq!(server.get_json(&path).await["status"], "expired");
     });
 }

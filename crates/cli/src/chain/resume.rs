@@ -13,7 +13,7 @@ use meterchain_types::{Incarnation, Name, Recovery, decode};
 use serde_json::json;
 
 use super::StoppedNode;
-use super::lost_transactions::AbandonedSlots;
+use super::lost_transactions::{AbandonedSlots, LastSlot};
 use crate::options::KeyOptions;
 use crate::output::Output;
 use crate::replay::create_chain;
@@ -34,11 +34,11 @@ pub struct ResumeOptions {
     /// more than this node, its seeds and its archive know]
     #[arg(long, value_name = "NUMBER")]
     incarnation: Option<u32>,
-    /// The highest `final_slot` that the chain has reached. Before protocol version 5, the first run
-    /// waits until 5 minutes after it, so that no transaction of a lost block runs again. Give it
-    /// whenever the clocks were ahead. 0 skips the wait [default: now]
+    /// The highest `final_slot` that the chain has reached, or `now` if the producers' clocks were never
+    /// ahead. Before protocol version 5, the first run requires it, and waits until 5 minutes after it,
+    /// so that no transaction of a lost block runs again. 0 skips the wait
     #[arg(long, value_name = "SLOT")]
-    last_slot: Option<u64>,
+    last_slot: Option<LastSlot>,
     #[command(flatten)]
     keys: KeyOptions,
 }

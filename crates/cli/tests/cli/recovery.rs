@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::archive_restore::start_node;
 use crate::lost_disks::{get_block_id, wait_for_log, wait_until_blocks_are_withheld};
-use crate::support::{TestDevnet, create_request, wait_until};
+use crate::support::{TestDevnet, create_request, get_json, wait_until};
 
 const PRODUCER: &str = "--config net/nodes/p0/config.toml";
 
@@ -214,11 +214,61 @@ fn recovery_under_version_4_waits_until_the_lost_transactions_have_expired() {
     let last_slot = step_clocks(&devnet);
     restore_producer(&devnet, "backup.blocks");
     let resume = format!("chain resume {PRODUCER} --height {height} --recovery first.recovery");
-    for option in [String::new(), format!("--last-slot {last_slot}")] {
-        let process = devnet.spawn_command(&format!("{resume} {option}"));
+    (devnet.run_command(&resume)).expect_failure("pass the chain's highest final_slot");
+    assert!(!devnet.get_path("first.recovery").exists());
+    for statement in ["now".to_owned(), last_slot.to_string()] {
+        let process = devnet.spawn_command(&format!("{resume} --last-slot {statement}"));
         wait_until("the command waits", || {
             process.read_stderr().contains("waiting until")
         });
         assert!(!process.has_exited() && !devnet.get_path("first.recovery").exists());
     }
+}
+
+/// Resumes the chain from genesis, and leaves every node stopped. Only `f0` has abandoned blocks.
+fn resume_without_follower(devnet: &TestDevnet) {
+    devnet.wait_for_height("f0", 2);
+    devnet.run_verb("kill f0");
+    devnet.wipe_node("p0");
+    devnet.run_json(&format!("chain resume {PRODUCER} --height 0"));
+}
+
+#[test]
+fn empty_node_serves_no_block_of_a_forgotten_seed() {
+    let devnet = TestDevnet::start("--producers 1 --followers 2 --accounts 1");
+    devnet.wipe_node("f1");
+    resume_without_follower(&devnet);
+    let address = devnet.load_config("f0").relay.listen_address.to_string();
+    devnet.edit_config("f1", |config| config.relay.seeds.push(address));
+    let abandoned_height = start_node(&devnet, "f0");
+    let read_first_block = || get_json(&devnet.get_url("f1"), "/v1/blocks/1");
+    for _ in 0..2 {
+        start_node(&devnet, "f1");
+        wait_until("f1 has the abandoned blocks", || {
+            devnet.get_height("f1") == abandoned_height
+        });
+        assert_eq!(read_first_block().unwrap_err().code(), Some("not_ready"));
+        devnet.run_verb("kill f1");
+    }
+
+    // A node that has once been current serves the blocks of a halted chain.
+    devnet.run_verb("kill f0");
+    devnet.wipe_node("f1");
+    devnet.run_verb("start p0 f1");
+    wait_until("f1 serves the resumed chain", || read_first_block().is_ok());
+    devnet.run_verb("kill p0 f1");
+    start_node(&devnet, "f1");
+    assert!(read_first_block().is_ok());
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_node_without_peers_serves_no_abandoned_block() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 1");
+    resume_without_follower(&devnet);
+    start_node(&devnet, "f0");
+    assert!(
+        get_json(&devnet.get_url("f0"), "/v1/blocks/1").is_err(),
+        "known issue: a node without peers serves abandoned blocks"
+    );
 }

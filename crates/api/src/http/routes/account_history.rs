@@ -230,6 +230,8 @@ async fn answer_with_page<T: Serialize>(
             }
             let history = scope.context.source.select_history(reads_archive);
             let mut limit = limit;
+            // A backfill can extend the history after the search has reached its start.
+            let initial_first_height = scope.context.source.get_first_height()?;
             loop {
                 let page =
                     history.search_transactions(&filter, &get_topics(scope), cursor, limit)?;
@@ -246,7 +248,8 @@ async fn answer_with_page<T: Serialize>(
                 };
                 let bounds = PageBounds {
                     height: origin.map_or(scope.get_height(), |block| block.height),
-                    first_height: first_height.max(page.lost_end_height.unwrap_or(0)),
+                    first_height: (first_height.max(initial_first_height))
+                        .max(page.lost_end_height.unwrap_or(0)),
                     next_cursor: (page.next_cursor).map(|position| {
                         PageCursor {
                             position,

@@ -44,6 +44,8 @@ fn describe_call(scope: &RequestScope, id: CallId) -> ApiResult<CallInfo> {
     let digest = read_owed_call_digest(&head.state, &id)?;
     let owed_call = (read_owed_call(&head.state, &id)?.map(OwedRecord::Call))
         .or(digest.map(OwedRecord::Digest));
+    // A backfill can extend the history during the search, and pruning can shorten it.
+    let was_covered = history.covers_lifetime(transaction_id.expiry_slot())?;
     // Whether a call of a later block is owed is not in this state yet.
     let stored = (history.find_transaction(&transaction_id)?)
         .filter(|stored| stored.height <= head.header.height);
@@ -56,7 +58,9 @@ fn describe_call(scope: &RequestScope, id: CallId) -> ApiResult<CallInfo> {
             let transaction = &stored.entry.transaction;
             (stored.height, transaction.sender, transaction.contract)
         }
-        (None, None) if !history.covers_lifetime(transaction_id.expiry_slot())? => {
+        (None, None)
+            if !was_covered || !history.covers_lifetime(transaction_id.expiry_slot())? =>
+        {
             let subject = "the lifetime of the call's transaction";
             return Err(ApiError::history_unavailable(
                 subject,
