@@ -6,7 +6,7 @@ use meterchain_types::{LocalFault, SignedHeader, TransactionId};
 use super::HistoryStore;
 use super::record::RecordFile;
 
-const FILE_NAME: &str = "ancestors";
+pub(super) const FILE_NAME: &str = "ancestors";
 
 impl HistoryStore {
     /// Replaces the stored ancestors, which are in ascending order.

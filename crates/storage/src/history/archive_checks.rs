@@ -43,6 +43,8 @@ impl HistoryStore {
     /// Returns the first local block after genesis that [`Self::verify_archived_blocks`] has
     /// yet to find in the archive.
     pub(super) fn find_unverified_height(&self) -> Option<u64> {
+        // Without a budget, a snapshot deletes nothing.
+        self.0.config.retention_bytes?;
         let (link, heights) = (
             self.0.archive.as_ref()?,
             self.get_catalog().get_local_heights(),

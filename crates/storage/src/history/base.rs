@@ -19,8 +19,8 @@ pub(super) struct Base {
     pub seeds_anchor: Hash,
     /// The seeds of the blocks directly before the first stored block.
     pub seeds: Vec<Hash>,
-    /// The unexpired ids of earlier blocks, from a snapshot. `None` after pruning, which instead
-    /// keeps the blocks of one transaction lifetime.
+    /// The unexpired ids of earlier blocks, from a snapshot. `None` once the stored blocks cover
+    /// one transaction lifetime, which pruning keeps.
     pub transaction_ids: Option<Vec<TransactionId>>,
     /// The epoch boundaries before the first stored block.
     pub boundaries: Vec<(SignedHeader, Certificate)>,
@@ -45,6 +45,10 @@ impl Base {
         RecordFile::create_atomically(file_system, FILE_NAME, |file| {
             file.write_file_header(self).map(drop)
         })
+    }
+
+    pub fn has_snapshot_ids(&self) -> bool {
+        (self.transaction_ids.as_ref()).is_some_and(|ids| !ids.is_empty())
     }
 
     /// Returns the `seeds_hash` after the first `seed_count` seeds.

@@ -3,15 +3,18 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use meterchain_types::{Hash, SignedHeader};
+use meterchain_types::{FinalBlock, Hash, SignedHeader};
 
+use super::HistoryConfig;
 use super::base::Base;
 use super::block_index::BlockRow;
+use super::detached::DetachedHistory;
 use super::error::{HistoryError, Result};
 use super::index_file::get_index_name;
 use super::log::{SegmentLog, get_log_name};
 use super::pack::Pack;
 use super::pack_range::{PackRange, parse_pack_name};
+use super::read::read_final_bytes;
 use super::record::{RecordFile, TEMPORARY_SUFFIX};
 use super::segment::Segment;
 use crate::file_system::FileSystem;
@@ -43,6 +46,8 @@ pub(super) struct Catalog {
     pub base: Arc<Base>,
     pub packs: PackRange,
     pub segments: Vec<Arc<Segment>>,
+    /// Oldest first.
+    pub detached: Vec<DetachedHistory>,
 }
 
 impl Catalog {
@@ -50,7 +55,7 @@ impl Catalog {
     /// Only that log is read, unless an index file is missing or damaged.
     pub fn recover(
         file_system: &Arc<dyn FileSystem>,
-        pack_block_count: u64,
+        config: &HistoryConfig,
     ) -> Result<(Self, SegmentLog)> {
         // After SIGKILL, a file can be visible although its directory entry is not durable.
         file_system
@@ -67,7 +72,10 @@ impl Catalog {
             SegmentLog::create(&**file_system, 0, 0, Hash::ZERO)?;
         }
         let has_log = |number| names.binary_search(&get_log_name(number)).is_ok();
+        // A history that has got a budget gives up its detached blocks.
+        let end_number = (config.retention_bytes).map_or(base.first_segment_number, |_| 0);
         let mut catalog = Self {
+            detached: DetachedHistory::load_list(&**file_system, end_number)?,
             base,
             packs: PackRange::starting_at(0),
             segments: Vec::new(),
@@ -91,22 +99,33 @@ impl Catalog {
                 catalog.push_segment(segment)?;
             } else {
                 catalog.push_segment(segment)?;
-                let (used_numbers, stale_index) = (
-                    catalog.base.first_segment_number..=number,
-                    get_index_name(number),
-                );
                 let log_start_height = catalog.get_heights().start;
                 catalog.packs = PackRange::load(&**file_system, &names, log_start_height)?;
-                let pack_heights = catalog.packs.align_heights(pack_block_count);
+                if catalog.base.has_snapshot_ids() && catalog.get_local_heights().start == 0 {
+                    // They are of no use, and wrong for a state that is rebuilt from genesis.
+                    Arc::make_mut(&mut catalog.base).transaction_ids = None;
+                }
+                let stale_index = get_index_name(number);
                 remove_files(&**file_system, |name, number| {
                     name == stale_index
                         || parse_pack_name(name)
-                            .is_some_and(|height| !pack_heights.contains(&height))
-                        || number.is_some_and(|number| !used_numbers.contains(&number))
+                            .is_some_and(|height| !catalog.uses_pack(height, config))
+                        || number.is_some_and(|number| !catalog.uses_segment(number))
                 })?;
                 return Ok((catalog, log));
             }
         }
+    }
+
+    fn uses_pack(&self, start_height: u64, config: &HistoryConfig) -> bool {
+        let detached_packs = self.detached.iter().map(|detached| &detached.packs);
+        (detached_packs.chain([&self.packs]))
+            .any(|packs| (packs.align_heights(config.pack_block_count)).contains(&start_height))
+    }
+
+    fn uses_segment(&self, number: u64) -> bool {
+        (self.base.first_segment_number..=self.split_segments().0.number).contains(&number)
+            || (self.detached.iter()).any(|detached| detached.segment_numbers.contains(&number))
     }
 
     pub fn push_segment(&mut self, segment: Segment) -> Result<()> {
@@ -181,6 +200,12 @@ impl Catalog {
             segment.open_log()?,
             segment.read_rows(height..height + 1)?[0],
         )))
+    }
+
+    pub fn read_block(&self, height: u64) -> Result<Option<FinalBlock>> {
+        self.locate_block(height)?
+            .map(|(log, row)| log.decode_value(row.block.offset, &read_final_bytes(&log, &row)?))
+            .transpose()
     }
 
     pub fn read_header(&self, height: u64) -> Result<Option<SignedHeader>> {

@@ -2,7 +2,7 @@
 //!
 //! Blocks move from the log into compressed packs, and from there into an archive if the node has
 //! one; `docs/internals/storage.md` describes the files. Locks are taken in the
-//! order `maintenance`, `writer`, `readers`, `catalog`.
+//! order `packing`, `maintenance`, `writer`, `readers`, `catalog`.
 
 mod ancestors;
 mod archive_branch;
@@ -11,9 +11,11 @@ mod archive_gaps;
 mod archive_import;
 mod archive_link;
 mod archiving;
+mod backfill;
 mod base;
 mod block_index;
 mod catalog;
+mod detached;
 mod error;
 mod index_file;
 mod lineage_file;
@@ -92,6 +94,8 @@ type ReadsArchive = bool;
 struct Shared {
     file_system: Arc<dyn FileSystem>,
     config: HistoryConfig,
+    /// Held from choosing the name of a new pack until its commit.
+    packing: Mutex<()>,
     /// Serializes the operations that replace the base or write index files.
     maintenance: Mutex<()>,
     writer: Mutex<Writer>,
@@ -148,12 +152,13 @@ impl HistoryStore {
         config: HistoryConfig,
         archive: Option<Archive>,
     ) -> Result<Self, LocalFault> {
-        let (catalog, log) = Catalog::recover(&file_system, config.pack_block_count)?;
+        let (catalog, log) = Catalog::recover(&file_system, &config)?;
         let store = Self(
             Arc::new(Shared {
                 lineages: StoredLineages::load(&*file_system)?.into(),
                 file_system,
                 config,
+                packing: Mutex::default(),
                 maintenance: Mutex::default(),
                 writer: Mutex::new(Writer { log, failure: None }),
                 readers: RwLock::default(),

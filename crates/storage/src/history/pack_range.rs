@@ -25,6 +25,7 @@ pub(super) fn parse_pack_name(name: &str) -> Option<u64> {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct PackRange {
     /// Only the first pack can lack the first blocks of its range, after pruning or a snapshot.
+    /// The last one ends early from a backfill until the chain has completed its range.
     pub heights: Range<u64>,
     /// The slot of the first block, if there is one.
     pub first_slot: u64,

@@ -91,8 +91,11 @@ impl HistoryStore {
     }
 
     fn get_local_pack_heights(&self, height: u64) -> Range<u64> {
-        let heights = self.get_pack_heights(height);
-        heights.start.max(self.get_catalog().packs.heights.start)..heights.end
+        let (heights, packed) = (
+            self.get_pack_heights(height),
+            self.get_catalog().packs.heights.clone(),
+        );
+        heights.start.max(packed.start)..heights.end.min(packed.end)
     }
 
     fn is_pack_damaged(&self, height: u64) -> Result<bool> {
@@ -132,7 +135,10 @@ impl HistoryStore {
 
     /// Returns the id of the last block in the pack of `height`, which may be damaged.
     fn find_last_id(&self, height: u64) -> Result<Hash> {
-        let (local, end_height) = (self.without_archive(), self.get_pack_heights(height).end);
+        let (local, end_height) = (
+            self.without_archive(),
+            self.get_local_pack_heights(height).end,
+        );
         let last_id = match local.find_header(end_height - 1) {
             Ok(header) => header.map(|header| header.id()),
             Err(_) => (local.find_header(end_height)?).map(|header| header.parent_id),
@@ -168,9 +174,10 @@ impl HistoryStore {
         let byte_count =
             write_copy().or_else(|error| self.remove_file(temporary_name).and(Err(error)))?;
 
+        let _packing = self.0.packing.lock();
         let _maintenance = self.0.maintenance.lock();
         let mut packs = self.get_catalog().packs.clone();
-        if !packs.heights.contains(&height) {
+        if !packs.heights.contains(&height) || self.get_local_pack_heights(height) != heights {
             return self.remove_file(temporary_name);
         }
         let damaged_bytes = RecordFile::open(file_system, name).and_then(|file| file.get_length());

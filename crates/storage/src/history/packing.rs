@@ -81,9 +81,12 @@ impl HistoryStore {
         source: Option<&dyn TopicSource>,
     ) -> std::result::Result<bool, LocalFault> {
         let (file_system, config) = (&*self.0.file_system, &self.0.config);
+        let _packing = self.0.packing.lock();
         let catalog = self.get_catalog();
         let start_height = catalog.packs.heights.end;
-        let heights = start_height..self.get_pack_heights(start_height).end;
+        // A backfill leaves an incomplete last pack, which this one replaces.
+        let mut heights = self.get_pack_heights(start_height);
+        heights.start = heights.start.max(catalog.packs.heights.start);
         let deferred_block_count = match self.0.is_packing_deferred.load(Ordering::Relaxed) {
             true => MAX_DEFERRED_PACK_COUNT * config.pack_block_count,
             false => 0,
@@ -99,6 +102,10 @@ impl HistoryStore {
             let _maintenance = self.0.maintenance.lock();
             self.get_catalog().packs.store(file_system)?;
         }
+        let replaced_bytes = match heights.start < start_height {
+            true => RecordFile::open(file_system, &name)?.get_length()?,
+            false => 0,
+        };
         let read_block = |height| {
             // The block log needs the reserve more than a pack does.
             self.check_free_space(
@@ -106,6 +113,10 @@ impl HistoryStore {
                     .min_free_bytes
                     .saturating_add(config.min_free_bytes / 2),
             )?;
+            if height < start_height {
+                let block = self.read_pack(height, |pack| pack.read_block(height))?;
+                return block.ok_or(HistoryError::HeightUnavailable { height });
+            }
             let block = self.read_logged_block(height).inspect_err(|error| {
                 if error.is_corruption() {
                     self.0.log_corruption.get_or_init(|| error.to_string());
@@ -132,7 +143,10 @@ impl HistoryStore {
             packs.first_slot = header.first_slot;
         }
         packs.heights.end = heights.end;
-        packs.byte_count += byte_count;
+        packs.byte_count = (packs.byte_count + byte_count).saturating_sub(replaced_bytes);
+        if replaced_bytes > 0 {
+            self.0.local_packs.clear();
+        }
         packs.store(file_system)?;
         Arc::make_mut(&mut self.0.catalog.lock()).packs = packs;
         Ok(true)

@@ -70,6 +70,30 @@ impl HistoryStore {
         Ok(self.read_ids(height, 0)?.map(|(_, ids)| ids))
     }
 
+    /// Returns the number of transactions in the block at `height` without decoding them, or `None`
+    /// if it is not stored.
+    pub fn count_transactions(&self, height: u64) -> Result<Option<usize>, LocalFault> {
+        let read_count = |log: &RecordFile, row: &BlockRow| {
+            let range = row.header_length..row.header_length + size_of::<u32>() as u32;
+            Ok(log.read_value::<u32>(row.block, range)? as usize)
+        };
+        match self.read_from_log(height, read_count)? {
+            None => Ok(self.read_pack(height, |pack| pack.count_entries(height))?),
+            count => Ok(count),
+        }
+    }
+
+    /// Returns whether the block at `height` is stored with a certificate.
+    pub fn has_certificate(&self, height: u64) -> Result<bool, LocalFault> {
+        // `None` is encoded as one byte.
+        let is_certified = |row: &BlockRow| row.certificate_end - row.certificate_start > 1;
+        let result = match self.read_from_log(height, |_, row| Ok(is_certified(row)))? {
+            None => self.read_pack(height, |pack| Ok(pack.read_header(height)?.1.is_some()))?,
+            result => result,
+        };
+        Ok(result == Some(true))
+    }
+
     /// Returns the seeds of `heights`, or fails if one is unknown. The store knows the seeds of its
     /// blocks and of up to [`SEED_HISTORY_LENGTH`] blocks before its log.
     pub fn read_seeds(&self, heights: RangeInclusive<u64>) -> Result<Vec<Hash>, LocalFault> {
@@ -179,7 +203,7 @@ impl HistoryStore {
     }
 
     /// Returns whether no block that could hold a transaction with `expiry_slot` precedes the
-    /// stored history. Call it after [`Self::find_transaction`], because pruning runs concurrently.
+    /// stored history. It must hold before and after [`Self::find_transaction`], because the start moves both ways.
     pub fn covers_lifetime(&self, expiry_slot: u64) -> Result<bool, LocalFault> {
         let lifetime_start = expiry_slot.saturating_sub(MAX_LIFETIME_SLOTS);
         let start = self.get_start_for_slot(lifetime_start);
@@ -213,9 +237,7 @@ impl HistoryStore {
     }
 
     pub(super) fn read_logged_block(&self, height: u64) -> error::Result<Option<FinalBlock>> {
-        self.read_from_log(height, |log, row| {
-            log.decode_value(row.block.offset, &read_final_bytes(log, row)?)
-        })
+        self.read_catalog(|catalog| catalog.read_block(height))
     }
 
     /// Returns the block's slot, and its ids unless all of them expire before `min_expiry_slot`.
@@ -277,7 +299,7 @@ impl HistoryStore {
     }
 }
 
-fn read_final_bytes(log: &RecordFile, row: &BlockRow) -> error::Result<Vec<u8>> {
+pub(super) fn read_final_bytes(log: &RecordFile, row: &BlockRow) -> error::Result<Vec<u8>> {
     let mut bytes = log.read_payload(row.block)?;
     let certificate =
         log.read_range(row.finalization, row.certificate_start..row.certificate_end)?;

@@ -10,6 +10,7 @@ use meterchain_types::{
 
 use super::base::Base;
 use super::catalog::Catalog;
+use super::detached::DetachedHistory;
 use super::error::{self, HistoryError};
 use super::index_file::get_index_name;
 use super::log::{SegmentLog, check_certificate, get_log_name};
@@ -17,7 +18,7 @@ use super::pack_ids::{PACK_IDS_FILE_NAME, PackIds};
 use super::pack_range::{PackRange, get_pack_name};
 use super::record::RecordFile;
 use super::segment::Segment;
-use super::{HistoryConfig, HistoryStore};
+use super::{HistoryConfig, HistoryStore, ancestors};
 
 /// A pruning node keeps this multiple of `min_free_bytes` free, so that it prunes instead of stopping.
 const FREE_SPACE_FACTOR: u64 = 4;
@@ -33,8 +34,9 @@ impl HistoryStore {
     /// Atomically replaces the history with one that starts at the snapshot block `first_block`.
     ///
     /// `seeds` end with that block's seed, and `seeds_anchor` is the `seeds_hash` before `seeds[0]`.
-    /// `transaction_ids` are the ids that are unexpired at that block. With an archive, it fails
-    /// unless [`Self::verify_archived_blocks`] has verified every local block there.
+    /// `transaction_ids` are the ids that are unexpired at that block. Without a budget, the replaced
+    /// blocks stay on disk for [`Self::prepend_blocks`]. With a budget and an archive, it fails unless
+    /// [`Self::verify_archived_blocks`] has verified every local block there.
     pub fn install_snapshot(
         &self,
         first_block: &FinalBlock,
@@ -73,6 +75,19 @@ impl HistoryStore {
         // The replaced history can be of an abandoned branch.
         self.remove_file(PACK_IDS_FILE_NAME)?;
         (file_system.sync_directory()).map_err(HistoryError::wrap_io("sync", "."))?;
+        let previous = self.get_catalog();
+        let packs = keep_adjacent_packs(&previous.packs, height);
+        let mut detached = previous.detached.clone();
+        let is_detaching = self.0.config.retention_bytes.is_none()
+            && packs.heights.is_empty()
+            && !previous.get_heights().is_empty();
+        if is_detaching {
+            detached.push(DetachedHistory::new(
+                &previous,
+                self.0.config.pack_block_count,
+            ));
+            DetachedHistory::store_list(&**file_system, &detached)?;
+        }
         let first_segment_number = writer.log.number + 1;
         let base = Base {
             first_segment_number,
@@ -92,16 +107,20 @@ impl HistoryStore {
             base.store(&**file_system)?;
             Ok(Segment::from_log(file_system, log, blocks))
         })?;
-        let previous = self.get_catalog();
         *self.0.catalog.lock() = Arc::new(Catalog {
             base: Arc::new(base),
-            packs: keep_adjacent_packs(&previous.packs, height),
+            packs,
+            detached,
             segments: vec![Arc::new(segment)],
         });
         drop(writer);
         self.0.log_tags.clear();
         self.0.archive.iter().for_each(|link| link.reset_links());
-        Ok(self.remove_unlisted_files(&previous)?)
+        self.0.local_packs.clear();
+        match is_detaching {
+            true => Ok(()),
+            false => Ok(self.remove_unlisted_files(&previous)?),
+        }
     }
 
     /// Prunes at once if the disk has less than `min_free_bytes` free. A starting node would
@@ -118,6 +137,7 @@ impl HistoryStore {
     /// Removes the segments that are packed, and then the oldest blocks until the history fits
     /// `retention_bytes` and the disk. With an archive, [`Self::archive_pack`] does the latter.
     pub(super) fn prune_history(&self) -> error::Result<()> {
+        self.release_snapshot_ids()?;
         let catalog = self.get_catalog();
         // The log keeps the checkpoint's block, so that `base` has the seeds that a restart reads.
         let packed_height = (catalog.packs.heights.end).min(self.get_checkpoint_height());
@@ -135,6 +155,35 @@ impl HistoryStore {
             false => Err(error),
         })? {}
         self.remove_segments(self.count_excess_segments()?)
+    }
+
+    /// Deletes the ids that came with a snapshot once the stored blocks have them all. Each later
+    /// change of `base` would write them again.
+    fn release_snapshot_ids(&self) -> error::Result<()> {
+        let catalog = self.get_catalog();
+        if catalog.base.has_snapshot_ids()
+            && let Some(start) = catalog.get_local_start()
+            && (start.height == 0 || start.slot < self.find_oldest_required_slot()?)
+        {
+            self.remove_snapshot_ids(&catalog)?;
+            self.remove_file(ancestors::FILE_NAME)?;
+        }
+        Ok(())
+    }
+
+    fn remove_snapshot_ids(&self, catalog: &Catalog) -> error::Result<()> {
+        let mut base = Base::clone(&catalog.base);
+        base.transaction_ids = None;
+        base.store(&*self.0.file_system)?;
+        Arc::make_mut(&mut self.0.catalog.lock()).base = Arc::new(base);
+        Ok(())
+    }
+
+    /// Returns whether pruning can reach the block at `height` before the chain has grown by `block_count`.
+    pub(crate) fn may_prune_soon(&self, height: u64, block_count: u64) -> bool {
+        let catalog = self.get_catalog();
+        (self.0.config.retention_bytes).is_some_and(|bytes| catalog.get_stored_bytes() > bytes / 2)
+            && height < catalog.get_local_heights().start + block_count
     }
 
     /// Returns whether the history exceeds its budget, and no restart needs the oldest pack.
@@ -200,10 +249,7 @@ impl HistoryStore {
     fn shorten_packs(&self, previous: &Catalog, packs: PackRange) -> error::Result<()> {
         // The ids of a snapshot complete only a history that still starts at it.
         if previous.base.transaction_ids.is_some() {
-            let mut base = Base::clone(&previous.base);
-            base.transaction_ids = None;
-            base.store(&*self.0.file_system)?;
-            Arc::make_mut(&mut self.0.catalog.lock()).base = Arc::new(base);
+            self.remove_snapshot_ids(previous)?;
         }
         packs.store(&*self.0.file_system)?;
         Arc::make_mut(&mut self.0.catalog.lock()).packs = packs;
@@ -253,6 +299,7 @@ impl HistoryStore {
                 base: Arc::new(base),
                 packs,
                 segments: current.segments[segment_count..].to_vec(),
+                detached: current.detached.clone(),
             });
         }
         self.remove_unlisted_files(&previous)

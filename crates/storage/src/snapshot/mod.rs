@@ -2,6 +2,7 @@
 //! one by one against a finality certificate. `docs/operations/backup.md` describes the format.
 
 mod export;
+mod history_parts;
 mod import;
 mod manifest;
 mod verifier;

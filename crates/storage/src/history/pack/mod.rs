@@ -157,6 +157,10 @@ impl Pack {
         Ok(block)
     }
 
+    pub fn count_entries(&self, height: u64) -> Result<usize> {
+        Ok(self.locate_block(height)?.ordinals.len())
+    }
+
     /// Returns the block's slot, and its ids unless all of them expire before `min_expiry_slot`.
     pub fn read_ids(&self, height: u64, min_expiry_slot: u64) -> Result<(u64, Vec<TransactionId>)> {
         let block = self.locate_block(height)?;

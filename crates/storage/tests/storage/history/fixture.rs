@@ -252,6 +252,12 @@ pub fn compare_with_chain(store: &HistoryStore, chain: &[FinalBlock]) -> Result<
                 .collect()
         });
         assert_eq!(store.read_transaction_ids(height)?, expected_ids);
+        assert_eq!(
+            store.count_transactions(height)?,
+            expected_ids.map(|ids| ids.len())
+        );
+        let is_certified = expected.is_some_and(|stored| stored.certificate.is_some());
+        assert_eq!(store.has_certificate(height)?, is_certified);
     }
     let mut transactions = list_transactions(chain);
     for expected in &transactions {

@@ -1,6 +1,7 @@
 //! Tests of the block log and its indexes.
 
 mod archive;
+mod backfill;
 mod branches;
 mod changed_indexes;
 mod damage;
