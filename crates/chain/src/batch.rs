@@ -2,7 +2,7 @@
 
 use meterchain_metering::{AbandonReason, Interruption, RunCost, RunKind, Watchdog};
 use meterchain_platform::{DiskPolicy, replace_disk_policy};
-use meterchain_types::{Account, LocalFault, SignedTransaction};
+use meterchain_types::{Account, SignedTransaction};
 
 use crate::BlockError;
 use crate::execution::{Environment, ExecutionError, TransactionRun};
@@ -42,8 +42,8 @@ impl Attempt {
     /// Applies `finish` to the run unless it was abandoned.
     pub fn try_map<T>(
         self,
-        finish: impl FnOnce(TransactionRun) -> Result<T, LocalFault>,
-    ) -> Result<Attempt<T>, LocalFault> {
+        finish: impl FnOnce(TransactionRun) -> Result<T, BlockError>,
+    ) -> Result<Attempt<T>, BlockError> {
         Ok(Attempt {
             result: match self.result {
                 Ok(run) => Ok(finish(run)?),
@@ -56,18 +56,30 @@ impl Attempt {
 
 /// Consecutive transactions with their input sources.
 pub(crate) trait Batch: Clone + Send + Sync + 'static {
-    /// Whether the committing thread must not run a transaction before its turn. Its draws would
-    /// decide how long that takes, and so whether the block still has time for it.
+    /// Whether its draws are still secret, so that no earlier transaction may learn of them.
     const HAS_SECRET_DRAWS: bool;
+    /// What the caller needs from a run.
+    type Output: Send;
 
     fn len(&self) -> usize;
     fn get_transaction(&self, index: usize) -> &SignedTransaction;
-    fn estimate_fuel(&self, index: usize) -> u64;
+    fn get_recorded_fuel(&self, index: usize) -> Option<u64>;
 
-    /// Returns the same transactions for runs of `kind`, which only a builder distinguishes.
-    fn with_kind(&self, _kind: RunKind) -> Self {
-        self.clone()
-    }
+    /// Returns the same transactions for runs of `kind`.
+    fn with_kind(&self, kind: RunKind) -> Self;
+
+    /// Does what remains for transaction `index` on the thread of its `run`. If `is_usage_provisional`,
+    /// [`Self::set_scaled_usage`] follows.
+    fn finish_run(
+        &self,
+        index: usize,
+        run: TransactionRun,
+        is_usage_provisional: bool,
+    ) -> Result<Self::Output, BlockError>;
+
+    /// Corrects the receipt of an early run. Returns false if the run must be repeated instead.
+    fn set_scaled_usage(&self, index: usize, output: &mut Self::Output, scaled_usage: u128)
+    -> bool;
 
     /// Returns how many disk reads a dry run of transaction `index` may start.
     fn get_read_limit(&self, _index: usize) -> u64 {
@@ -75,9 +87,7 @@ pub(crate) trait Batch: Clone + Send + Sync + 'static {
     }
 
     /// Returns what a run does at a page that is on disk, until its first draw.
-    fn get_disk_policy(&self) -> DiskPolicy {
-        DiskPolicy::Wait
-    }
+    fn get_disk_policy(&self) -> DiskPolicy;
 
     /// Calls [`run_transaction`](crate::execution::run_transaction) with the source of `index`.
     fn run_with_source(

@@ -1,32 +1,43 @@
 //! The state that a block's transactions so far have left.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
+use crossbeam_utils::CachePadded;
 use meterchain_state::{KeyPath, ScanOrder, StateReader, WriteSet};
 use meterchain_types::LocalFault;
 use parking_lot::Mutex;
 
+use crate::commit_log::CommitLog;
 use crate::scan_index::{ScanIndex, ScanQuery};
-use crate::versioned_map::{KeyId, VersionedMap, WriteVersion, to_bytes};
+use crate::versioned_map::{KeyId, Position, Reader, VersionedMap, WriteVersion, to_bytes};
 
 /// What a block adds to its parent's state.
 pub(crate) struct BlockWrites {
     pub map: VersionedMap,
-    /// The index and the latest write in it. Most blocks have no scan, so only a scan updates it.
-    scan_index: Mutex<(ScanIndex, WriteVersion)>,
+    pub log: CachePadded<Mutex<CommitLog>>,
+    /// The index and the length of `log` that it covers. Most blocks have no scan, so only a scan updates it.
+    scan_index: Mutex<(ScanIndex, usize)>,
 }
 
 impl BlockWrites {
     pub fn new(expected_key_count: usize) -> Self {
         Self {
             map: VersionedMap::new(expected_key_count),
+            log: CachePadded::default(),
             scan_index: Mutex::default(),
         }
     }
 
+    /// See [`CommitLog::flush_sums`].
+    pub fn flush_sums(&self) {
+        self.log.lock().flush_sums(&self.map);
+    }
+
     /// Returns the latest value of each written key.
     pub fn to_write_set(&self) -> WriteSet {
-        self.map
-            .iter_writes_after(WriteVersion::default())
+        (self.log.lock().iter_latest_writes(0))
+            .map(|version| self.map.get_write(version))
             .map(|(key, value)| {
                 (
                     Bytes::copy_from_slice(key),
@@ -37,14 +48,32 @@ impl BlockWrites {
     }
 }
 
-/// The parent's state with the block's writes. Only the writing thread may scan it.
+/// The parent's state with the block's writes. Only a run at its turn may scan it.
 #[derive(Clone, Copy)]
 pub(crate) struct BlockState<'a> {
     pub parent: &'a dyn StateReader,
     pub writes: &'a BlockWrites,
+    pub reader: Reader,
 }
 
-impl BlockState<'_> {
+impl<'a> BlockState<'a> {
+    /// Returns the state after all of `writes`.
+    pub fn new(parent: &'a dyn StateReader, writes: &'a BlockWrites) -> Self {
+        Self {
+            parent,
+            writes,
+            reader: Reader::at(Position::END),
+        }
+    }
+
+    pub fn find_version(&self, id: KeyId) -> WriteVersion {
+        self.writes.map.find_version(id, self.reader)
+    }
+
+    pub fn read_by_id(&self, id: KeyId) -> Result<Option<Cow<'a, [u8]>>, LocalFault> {
+        (self.writes.map).read_value(id, self.find_version(id), self.parent)
+    }
+
     /// Returns the path of the key `id` in the parent's tree. It ends with the key, unless it
     /// `reaches_leaf`; see [`Rules::charges_paths_to_leaves`](meterchain_types::Rules).
     pub fn get_path(&self, id: KeyId, reaches_leaf: bool) -> Result<KeyPath, LocalFault> {
@@ -79,11 +108,8 @@ impl BlockState<'_> {
 
 impl StateReader for BlockState<'_> {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
-        let map = &self.writes.map;
-        match map.find_key(key) {
-            Some(id) => Ok(map
-                .read_value(id, map.get_version(id), self.parent)?
-                .map(to_bytes)),
+        match self.writes.map.find_key(key) {
+            Some(id) => Ok(self.read_by_id(id)?.map(to_bytes)),
             None => self.parent.get(key),
         }
     }
@@ -120,14 +146,14 @@ impl StateReader for BlockState<'_> {
         limit: usize,
     ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
         let map = &self.writes.map;
-        let (index, indexed_version) = &mut *self.writes.scan_index.lock();
-        for (key, value) in map.iter_writes_after(*indexed_version) {
+        let (index, indexed_length) = &mut *self.writes.scan_index.lock();
+        let log = self.writes.log.lock();
+        for version in log.iter_latest_writes(std::mem::replace(indexed_length, log.len())) {
+            let (key, value) = map.get_write(version);
             index.record_write(&Bytes::copy_from_slice(key), value.is_some());
         }
-        *indexed_version = map.get_latest_version();
         let is_written = |key: &[u8]| {
-            map.find_key(key)
-                .is_some_and(|id| map.get_version(id) != WriteVersion::default())
+            (map.find_key(key)).is_some_and(|id| self.find_version(id) != WriteVersion::PARENT)
         };
         index.scan_rows(
             self.parent,

@@ -11,22 +11,21 @@ use meterchain_metering::{
 };
 use meterchain_platform::{Clocks, DiskPolicy};
 use meterchain_types::{
-    Account, Block, BlockContext, BlockEntry, ErrorCode, LocalFault, Name, Outcome, ResourceCost,
-    SeedProof, SignedTransaction, TransactionId,
+    Account, Block, BlockContext, BlockEntry, EncodedReceipt, ErrorCode, LocalFault, Name, Outcome,
+    ResourceCost, SeedProof, SignedTransaction, TransactionId,
 };
+use meterchain_vm::CodeUse;
 
 use crate::abi_check::CheckedAbis;
 use crate::batch::{Attempt, Batch};
 use crate::execution::{
-    Environment, ExecutionError, TransactionOutput, check_sponsor_exposure, run_transaction,
+    Environment, ExecutionError, TransactionRun, check_sponsor_exposure, run_transaction,
 };
 use crate::executor::Executor;
 use crate::lookahead::MAX_DRY_RUN_NS;
 use crate::open_block::OpenBlock;
-use crate::sender_spacing::compute_spaced_order;
-use crate::speculation::MIN_HEAVY_FUEL;
 use crate::stopped_runs::StoppedRuns;
-use crate::transaction_state::{PendingWrites, TransactionState};
+use crate::transaction_state::TransactionState;
 use crate::{BlockError, Chain, ChainState, InvalidBlock};
 
 /// The extra time of a run that repeats one that has drawn, so that noise does not abandon it.
@@ -34,18 +33,14 @@ const REPETITION_MARGIN_US: u64 = 8_000;
 /// The time to hash and to store an ordinary write.
 const ORDINARY_WRITE_NS: u64 = 4_000;
 
-/// The estimate for an action that has had no heavy call in this block.
-const LIGHT_ACTION_FUEL: u64 = 60_000;
-
-/// The fuel of the latest heavy call in this block, by contract and action.
-type HeavyActions = rpds::RedBlackTreeMapSync<(Name, Name), u64>;
-
 /// See [`BlockBuilder::cancel_runs_when`].
 type ViewCheck = Arc<dyn Fn() -> bool + Send + Sync>;
 
-fn estimate_fuel(heavy_actions: &HeavyActions, transaction: &SignedTransaction) -> u64 {
-    let fuel = heavy_actions.get(&(transaction.contract, transaction.action));
-    fuel.copied().unwrap_or(LIGHT_ACTION_FUEL)
+/// A run that the block can include.
+struct RecordedOutput {
+    receipt: EncodedReceipt,
+    required_cost: ResourceCost,
+    code_uses: Vec<CodeUse>,
 }
 
 #[derive(Clone)]
@@ -57,7 +52,6 @@ struct RecordedBatch {
     slow_contracts: Arc<BTreeSet<Name>>,
     are_limited_contracts_slow: bool,
     is_view_nullified: ViewCheck,
-    heavy_actions: HeavyActions,
     native_code_transaction_ids: Arc<BTreeSet<TransactionId>>,
     checked_abis: CheckedAbis,
     stopped_runs: StoppedRuns,
@@ -66,6 +60,7 @@ struct RecordedBatch {
 
 impl Batch for RecordedBatch {
     const HAS_SECRET_DRAWS: bool = true;
+    type Output = RecordedOutput;
 
     fn with_kind(&self, kind: RunKind) -> Self {
         let mut batch = Self {
@@ -73,7 +68,7 @@ impl Batch for RecordedBatch {
             ..self.clone()
         };
         match kind {
-            RunKind::First | RunKind::Speculative => {}
+            RunKind::First | RunKind::Early => {}
             RunKind::Repeated => batch.trial.may_wait_for_disk = true,
             RunKind::Dry => {
                 batch.config = self.config.without_seed();
@@ -98,8 +93,26 @@ impl Batch for RecordedBatch {
         &self.transactions[index]
     }
 
-    fn estimate_fuel(&self, index: usize) -> u64 {
-        estimate_fuel(&self.heavy_actions, &self.transactions[index])
+    fn get_recorded_fuel(&self, _: usize) -> Option<u64> {
+        None
+    }
+
+    fn finish_run(
+        &self,
+        _: usize,
+        run: TransactionRun,
+        _: bool,
+    ) -> Result<RecordedOutput, BlockError> {
+        Ok(RecordedOutput {
+            receipt: run.receipt.into(),
+            required_cost: run.required_cost,
+            code_uses: run.code_uses,
+        })
+    }
+
+    fn set_scaled_usage(&self, _: usize, output: &mut RecordedOutput, scaled_usage: u128) -> bool {
+        output.receipt.scaled_usage = scaled_usage;
+        true
     }
 
     fn run_with_source(
@@ -219,7 +232,6 @@ pub struct BlockBuilder {
     slow_contracts: Arc<BTreeSet<Name>>,
     are_limited_contracts_slow: bool,
     is_view_nullified: ViewCheck,
-    heavy_actions: HeavyActions,
     /// The transactions that may use unshared native code; see [`crate::stopped_runs`].
     native_code_transaction_ids: Arc<BTreeSet<TransactionId>>,
     checked_abis: CheckedAbis,
@@ -263,7 +275,6 @@ impl BlockBuilder {
             keys: keys.clone(),
             seed_proof,
             recorder_config,
-            heavy_actions: HeavyActions::default(),
             entries: Vec::with_capacity(parent.history.latest_id_count),
             slow_contracts: Arc::default(),
             are_limited_contracts_slow: false,
@@ -296,25 +307,6 @@ impl BlockBuilder {
         self.is_full
     }
 
-    /// Returns the indexes of `transactions` in a better order for parallel execution; each sender's
-    /// stay in order. If they might fill the block, their order is the priority for its remaining fuel.
-    pub fn space_senders<'a>(
-        &self,
-        transactions: impl ExactSizeIterator<Item = &'a SignedTransaction> + Clone,
-    ) -> Option<Vec<usize>> {
-        let estimates = (transactions.clone())
-            .map(|transaction| estimate_fuel(&self.heavy_actions, transaction));
-        // An empty block has no estimates yet.
-        if self.block.shared.chain.speculation_worker_count == 0
-            || self.entries.is_empty()
-            || estimates.fold(0, u64::saturating_add) > self.block.budget.fuel / 4
-        {
-            return None;
-        }
-        let senders = transactions.map(|transaction| transaction.sender.as_bytes());
-        Some(compute_spaced_order(senders))
-    }
-
     /// Returns the entries so far.
     pub fn get_entries(&self) -> &[BlockEntry] {
         &self.entries
@@ -340,17 +332,7 @@ impl BlockBuilder {
         trial: TrialLimit,
         mut should_stop: impl FnMut(BlockUsage) -> bool,
     ) -> Result<BatchReport<'_, 'a>, LocalFault> {
-        self.execute_until(transactions, trial, |usage, _| should_stop(usage))
-    }
-
-    /// Like [`Self::execute_batch`], and `should_stop` also gets the cost of the latest run.
-    pub fn execute_until<'a>(
-        &mut self,
-        transactions: &'a [SignedTransaction],
-        trial: TrialLimit,
-        should_stop: impl FnMut(BlockUsage, RunCost) -> bool,
-    ) -> Result<BatchReport<'_, 'a>, LocalFault> {
-        self.execute_within(transactions, trial, should_stop, || false)
+        self.execute_within(transactions, trial, |usage, _| should_stop(usage), || false)
     }
 
     /// Like [`Self::execute_batch`], with two conditions that are checked between transactions.
@@ -377,20 +359,23 @@ impl BlockBuilder {
             slow_contracts: Arc::clone(&self.slow_contracts),
             are_limited_contracts_slow: self.are_limited_contracts_slow,
             is_view_nullified: Arc::clone(&self.is_view_nullified),
-            heavy_actions: self.heavy_actions.clone(),
             native_code_transaction_ids: Arc::clone(&self.native_code_transaction_ids),
             checked_abis: self.checked_abis.clone(),
             stopped_runs: self.block.shared.chain.stopped_runs.clone(),
             kind: RunKind::First,
         };
-        let worker_count = self.block.shared.chain.speculation_worker_count;
-        let mut executor = Executor::new(&self.block.shared, batch, worker_count);
+        let mut executor = Executor::new(&self.block.shared, batch);
+        let mut end_index = None;
         for (index, transaction) in transactions.iter().enumerate() {
             if self.is_full {
                 break;
             }
             let latest_cost = runs.last().map_or(RunCost::default(), |run| run.cost);
-            if index > 0 && (is_limit_reached(self.get_usage(), latest_cost) || is_late()) {
+            let mut has_ended = || {
+                end_index = end_index.or_else(|| is_late().then(|| executor.stop_early_runs()));
+                end_index.is_some_and(|end_index| index >= end_index)
+            };
+            if index > 0 && (is_limit_reached(self.get_usage(), latest_cost) || has_ended()) {
                 remaining = &transactions[index..];
                 break;
             }
@@ -412,7 +397,9 @@ impl BlockBuilder {
                     let error_code =
                         (result.as_ref().ok()).and_then(|output| output.receipt.error_code);
                     let status = match result {
-                        Ok(output) => self.append_output(transaction, output, cost),
+                        Ok(output) => {
+                            self.append_output(&mut executor, transaction, output, cost)?
+                        }
                         Err(reason) => RunStatus::Abandoned(reason),
                     };
                     let shared = &self.block.shared;
@@ -420,7 +407,7 @@ impl BlockBuilder {
                         && error_code != Some(ErrorCode::AllowanceExceeded)
                     {
                         (self.checked_abis).record_check(
-                            &shared.get_state(),
+                            &executor.get_state(index),
                             transaction,
                             shared.context.slot,
                         )?;
@@ -462,27 +449,22 @@ impl BlockBuilder {
     /// its reservation and the largest possible receipt, which do not depend on what was drawn.
     fn append_output(
         &mut self,
+        executor: &mut Executor<RecordedBatch>,
         transaction: &SignedTransaction,
-        output: TransactionOutput<PendingWrites>,
+        output: RecordedOutput,
         run_cost: RunCost,
-    ) -> RunStatus {
-        if output.receipt.fuel >= MIN_HEAVY_FUEL {
-            self.heavy_actions.insert_mut(
-                (transaction.contract, transaction.action),
-                output.receipt.fuel,
-            );
-        }
+    ) -> Result<RunStatus, LocalFault> {
         let required = output.required_cost;
         let entry = BlockEntry {
             transaction: transaction.clone(),
-            receipt: output.receipt.into(),
+            receipt: output.receipt,
         };
         let (id, budget) = (transaction.id(), self.block.budget);
         if entry.receipt.outcome() == Outcome::Rejected {
             let (shared, cost) = (&self.block.shared, ResourceCost::of_entry(&entry));
             if !budget.admits_rejection(shared.rules, id, cost) {
                 (shared.chain.omitted_rejections).record_cost(id, cost, shared.context.slot);
-                return RunStatus::RejectionShareExhausted;
+                return Ok(RunStatus::RejectionShareExhausted);
             }
         }
         match budget
@@ -494,18 +476,18 @@ impl BlockBuilder {
                 let extra_count = usize::try_from(run_cost.deferred_ns / ORDINARY_WRITE_NS);
                 self.block.unhashed_write_count = (self.block.unhashed_write_count)
                     .saturating_add(extra_count.unwrap_or(usize::MAX));
-                self.block
-                    .append_entry(&entry, output.writes, output.code_uses);
+                let counts = executor.commit_transaction(&entry.receipt)?;
+                self.block.append_entry(&entry, counts, output.code_uses);
                 self.entries.push(entry);
                 self.is_full = budget.cold_keys == 0;
-                RunStatus::Included
+                Ok(RunStatus::Included)
             }
             // A transaction that fits in no block must not close this one.
             Err(_) => {
                 let parameters = &self.block.shared.parent.epoch.parameters;
                 self.is_full = required.fuel <= parameters.get_bucket_capacity()
                     && required.bytes <= parameters.max_block_bytes;
-                RunStatus::DidNotFit
+                Ok(RunStatus::DidNotFit)
             }
         }
     }

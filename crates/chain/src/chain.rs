@@ -17,13 +17,11 @@ use meterchain_types::{
 use meterchain_vm::{CodeUse, Engine, MAX_PREFETCH_BYTES, MAX_PREFETCH_COUNT};
 use parking_lot::Mutex;
 
+use crate::key_prediction::KeyPredictor;
 use crate::omitted_rejections::OmittedRejections;
 use crate::replay_observer::{ReplayMeter, ReplayObserver};
 use crate::stopped_runs::{MAX_REQUESTED_MODULE_COUNT, StoppedRuns};
 use crate::{BlockError, BlockReplayer, ChainState, InvalidBlock, records};
-
-/// More workers mostly wait for dependencies.
-const MAX_SPECULATION_WORKERS: usize = 4;
 
 /// The chain id with the caches and threads that execution uses. It holds no chain state.
 #[derive(Clone)]
@@ -33,7 +31,9 @@ pub struct Chain {
     pub(crate) lineage: Option<Lineage>,
     pub(crate) workers: WorkerPool,
     pub(crate) engine: Engine,
-    pub(crate) speculation_worker_count: usize,
+    pub(crate) execution_thread_count: usize,
+    /// It only schedules runs, so it never reaches a verdict.
+    pub(crate) key_predictor: Arc<Mutex<Arc<KeyPredictor>>>,
     pub(crate) omitted_rejections: OmittedRejections,
     pub(crate) stopped_runs: StoppedRuns,
     pub(crate) start_slot: Arc<AtomicU64>,
@@ -65,12 +65,13 @@ impl Chain {
         Self {
             id: chain_id,
             lineage: None,
-            // Two workers execute twice as fast for 1.4 times the CPU time, which smaller machines
-            // need for signatures. See `journal/decisions/execution/parallel-execution.md`.
-            speculation_worker_count: match workers.thread_count() {
-                0..4 => 0,
-                thread_count => (thread_count / 2).min(MAX_SPECULATION_WORKERS),
+            // Two cores are busy without parallel execution, which needs more CPU time. The calling
+            // thread is one of these, so one thread of the pool stays free for other work.
+            execution_thread_count: match workers.thread_count() {
+                0..=2 => 1,
+                thread_count => thread_count,
             },
+            key_predictor: Arc::default(),
             verifier: TransactionVerifier::new(chain_id, workers.clone()),
             workers,
             engine: Engine::shared(),
@@ -101,18 +102,23 @@ impl Chain {
         Ok(parent.epoch.get_rules()?.mask_incarnation(incarnation))
     }
 
-    /// Limits parallel execution to `worker_count` threads of the pool. With 0, execution is serial.
+    /// Limits execution to the calling thread and `thread_count - 1` threads of the pool.
     #[must_use]
-    pub fn with_speculation_workers(self, worker_count: usize) -> Self {
+    pub fn with_execution_threads(self, thread_count: usize) -> Self {
         Self {
-            speculation_worker_count: worker_count,
+            execution_thread_count: thread_count,
             ..self
         }
     }
 
+    /// Returns the worker pool.
+    pub fn get_workers(&self) -> &WorkerPool {
+        &self.workers
+    }
+
     /// Returns how many threads can execute one batch, the calling one included.
     pub fn get_execution_thread_count(&self) -> usize {
-        self.speculation_worker_count.saturating_add(1)
+        self.execution_thread_count
     }
 
     /// Runs contracts on `engine` instead of the process-wide one.
@@ -155,7 +161,7 @@ impl Chain {
             || self.catch_up_clock.lock().as_ref().is_some_and(is_ahead)
     }
 
-    /// Times dry and speculative runs with `scheduling_clock` instead of the system's.
+    /// Times dry and early runs with `scheduling_clock` instead of the system's.
     #[must_use]
     pub fn with_scheduling_clock(self, scheduling_clock: Arc<dyn CpuClock>) -> Self {
         Self {

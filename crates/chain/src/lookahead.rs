@@ -64,10 +64,7 @@ impl<'a, B: Batch> DryRun<'a, B> {
         max_read_count: u64,
         is_cancelled: &dyn Fn(u64) -> bool,
     ) -> RunCost {
-        let view = BlockState {
-            parent: &self.parent,
-            writes: &self.writes,
-        };
+        let view = BlockState::new(&self.parent, &self.writes);
         let read_count = Cell::new(0_u64);
         let count_reads = || {
             read_count.update(|count| count.saturating_add(self.parent.take_miss_count()));

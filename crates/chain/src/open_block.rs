@@ -1,6 +1,7 @@
 //! A block between its first transaction and its seal: the part that building and replay share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ahash::RandomState;
@@ -19,17 +20,17 @@ use parking_lot::Mutex;
 use crate::authorization::check_transaction;
 use crate::block_state::{BlockState, BlockWrites};
 use crate::budget::Budget;
+use crate::commit_log::WriteCounts;
 use crate::error::find_differing_field;
 use crate::execution::Environment;
-use crate::key_prediction::KeyPredictor;
-use crate::transaction_state::PendingWrites;
-use crate::versioned_map::WriteVersion;
+use crate::executor::MAX_RUN_AHEAD;
+use crate::versioned_map::{Position, Reader};
 use crate::{BlockError, Chain, ChainState, InvalidBlock, records};
 
 /// The key table has at least this capacity, because a full block can follow an empty one.
 const MIN_EXPECTED_KEY_COUNT: usize = 2_048;
 
-/// The part of an open block that speculating workers read.
+/// The part of an open block that workers read.
 pub(crate) struct SharedBlock {
     pub chain: Chain,
     pub parent: ChainState,
@@ -38,17 +39,30 @@ pub(crate) struct SharedBlock {
     pub incarnation: Incarnation,
     pub rules: &'static Rules,
     pub writes: BlockWrites,
-    /// Only the committing thread uses it.
-    pub key_predictor: Mutex<KeyPredictor>,
+    /// How far before their turn workers start transactions.
+    pub run_ahead: AtomicUsize,
+    next_position: Mutex<Position>,
     height: u64,
 }
 
 impl SharedBlock {
+    /// Returns the state after all committed transactions. No batch may be in progress.
     pub fn get_state(&self) -> BlockState<'_> {
+        BlockState::new(&self.parent.state, &self.writes)
+    }
+
+    pub fn get_state_for(&self, reader: Reader) -> BlockState<'_> {
         BlockState {
-            parent: &self.parent.state,
-            writes: &self.writes,
+            reader,
+            ..self.get_state()
         }
+    }
+
+    /// Returns the first of `count` positions that follow all earlier ones.
+    pub fn reserve_positions(&self, count: usize) -> Position {
+        let mut position = self.next_position.lock();
+        let end = position.add_offset(count);
+        std::mem::replace(&mut position, end)
     }
 
     pub fn get_environment(&self) -> Environment<'_> {
@@ -102,9 +116,9 @@ pub(crate) struct OpenBlock {
     hasher: BodyHasher,
     /// The parent's state under this block's rules.
     base_state: State,
-    /// Yields the Merkle tree with the writes up to `folded_version`, once there are any.
+    /// Yields the Merkle tree with the writes up to `folded_length` of the log, once there are any.
     fold_job: Option<Job<Result<State, LocalFault>>>,
-    folded_version: WriteVersion,
+    folded_length: usize,
     pub unhashed_write_count: usize,
     /// The number of distinct keys that the entries wrote.
     pub written_key_count: u64,
@@ -176,7 +190,8 @@ impl OpenBlock {
                 context,
                 incarnation,
                 rules,
-                key_predictor: Mutex::default(),
+                run_ahead: MAX_RUN_AHEAD.into(),
+                next_position: Position::FIRST.into(),
                 writes: BlockWrites::new(
                     chain
                         .latest_key_count
@@ -193,7 +208,7 @@ impl OpenBlock {
             hasher: BodyHasher::default(),
             base_state,
             fold_job: None,
-            folded_version: WriteVersion::default(),
+            folded_length: 0,
             unhashed_write_count: 0,
             written_key_count: 0,
             code_uses: Vec::new(),
@@ -233,12 +248,11 @@ impl OpenBlock {
     pub fn append_entry(
         &mut self,
         entry: &BlockEntry,
-        writes: PendingWrites,
+        counts: WriteCounts,
         code_uses: Vec<CodeUse>,
     ) {
-        self.unhashed_write_count = self.unhashed_write_count.saturating_add(writes.len());
-        let first_write_count = writes.commit_to(&self.shared.writes.map);
-        self.written_key_count = self.written_key_count.saturating_add(first_write_count);
+        self.unhashed_write_count = self.unhashed_write_count.saturating_add(counts.write_count);
+        self.written_key_count = self.written_key_count.saturating_add(counts.new_key_count);
         self.ids.insert(entry.transaction.id());
         self.hasher.update(entry);
         self.code_uses.extend(code_uses);
@@ -258,9 +272,10 @@ impl OpenBlock {
     fn prepare_fold(
         &mut self,
     ) -> Result<impl FnOnce() -> Result<State, LocalFault> + use<>, LocalFault> {
-        let map = &self.shared.writes.map;
-        let versions: Vec<_> = map.iter_versions_after(self.folded_version).collect();
-        (self.folded_version, self.unhashed_write_count) = (map.get_latest_version(), 0);
+        let log = self.shared.writes.log.lock();
+        let versions = Vec::from_iter(log.iter_latest_writes(self.folded_length));
+        (self.folded_length, self.unhashed_write_count) = (log.len(), 0);
+        drop(log);
         let state = match self.fold_job.take() {
             Some(job) => job.wait()?,
             None => self.base_state.clone(),

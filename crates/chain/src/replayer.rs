@@ -2,16 +2,22 @@
 
 use meterchain_crypto::{verify_seed_proof, verify_signature};
 use meterchain_metering::window::WindowOverflow;
-use meterchain_metering::{InvalidReceipt, Replayer, TimeRange, Watchdog, find_wrong_draw};
+use meterchain_metering::{
+    InvalidReceipt, Replayer, RunKind, TimeRange, Watchdog, find_wrong_draw,
+};
+use meterchain_platform::DiskPolicy;
 use meterchain_state::{StateReader, WriteSet};
 use meterchain_types::{
     Account, BlockContext, BlockEntry, ErrorCode, Incarnation, Input, LocalFault, Receipt,
     SignedHeader, SignedTransaction, TransactionId,
 };
+use meterchain_vm::CodeUse;
 
 use crate::batch::{Attempt, Batch};
 use crate::error::find_differing_field;
-use crate::execution::{Environment, check_allowance, read_available_us, run_with_allowance};
+use crate::execution::{
+    Environment, TransactionRun, check_allowance, read_available_us, run_with_allowance,
+};
 use crate::executor::Executor;
 use crate::open_block::OpenBlock;
 use crate::replay_observer::ReplayMeter;
@@ -22,16 +28,20 @@ use crate::{BlockError, Chain, ChainState, InvalidBlock, VerifiedEntries};
 const UNCOUNTED_READ_COUNT: u64 = 16;
 /// Half the price of `get_row`, which can need a page of each of two trees.
 const MIN_FUEL_PER_READ: u64 = 3_000;
+/// One worker checks the draws of this many entries at a time.
+const DRAW_GROUP_LENGTH: usize = 1_024;
 
 #[derive(Clone)]
 struct ReplayedBatch {
     entries: VerifiedEntries,
     time_range: TimeRange,
     meter: Option<ReplayMeter>,
+    is_early: bool,
 }
 
 impl Batch for ReplayedBatch {
     const HAS_SECRET_DRAWS: bool = false;
+    type Output = Vec<CodeUse>;
 
     fn len(&self) -> usize {
         self.entries.len()
@@ -41,8 +51,41 @@ impl Batch for ReplayedBatch {
         &self.entries[index].transaction
     }
 
-    fn estimate_fuel(&self, index: usize) -> u64 {
-        self.entries[index].receipt.fuel
+    fn get_recorded_fuel(&self, index: usize) -> Option<u64> {
+        Some(self.entries[index].receipt.fuel)
+    }
+
+    fn with_kind(&self, kind: RunKind) -> Self {
+        Self {
+            is_early: kind == RunKind::Early,
+            ..self.clone()
+        }
+    }
+
+    fn finish_run(
+        &self,
+        index: usize,
+        mut run: TransactionRun,
+        is_usage_provisional: bool,
+    ) -> Result<Vec<CodeUse>, BlockError> {
+        let entry = &self.entries[index];
+        if is_usage_provisional {
+            run.receipt.scaled_usage = entry.receipt.scaled_usage;
+        }
+        check_result(&entry.receipt, &run.receipt).map_err(|error| to_block_error(entry, error))?;
+        Ok(run.code_uses)
+    }
+
+    fn set_scaled_usage(&self, index: usize, _: &mut Vec<CodeUse>, scaled_usage: u128) -> bool {
+        self.entries[index].receipt.scaled_usage == scaled_usage
+    }
+
+    /// An early run only starts a disk read, which can then finish before the transaction's turn.
+    fn get_disk_policy(&self) -> DiskPolicy {
+        match self.is_early {
+            true => DiskPolicy::Fail,
+            false => DiskPolicy::Wait,
+        }
     }
 
     fn get_read_limit(&self, index: usize) -> u64 {
@@ -72,6 +115,9 @@ impl Batch for ReplayedBatch {
             .map_err(|error| to_block_error(entry, error))?;
         let source = Replayer::new(self.time_range, transaction.max_cpu_us, receipt);
         let mut watchdog = Watchdog::new(is_cancelled);
+        if self.is_early {
+            watchdog.cancel_above_fuel(receipt.fuel);
+        }
         if let Some(meter) = &self.meter {
             watchdog.start_stopwatch(&*meter.clock);
         }
@@ -185,10 +231,10 @@ impl BlockReplayer {
             entries: entries.clone(),
             time_range: self.block.time_range,
             meter: self.block.shared.chain.replay_meter.clone(),
+            is_early: false,
         };
         let mut costs = Vec::with_capacity(entries.len());
-        let worker_count = self.block.shared.chain.speculation_worker_count;
-        let mut executor = Executor::new(&self.block.shared, batch, worker_count);
+        let mut executor = Executor::new(&self.block.shared, batch);
         for (index, entry) in entries.iter().enumerate() {
             self.block.check_duplicate(entry.transaction.id())?;
             self.block.budget = self.block.budget.subtract_entry(entry)?;
@@ -197,18 +243,17 @@ impl BlockReplayer {
             }
             let attempt = executor.execute_transaction(index, is_cancelled)?;
             costs.push(attempt.cost);
-            let Ok(output) = attempt.result else {
+            let Ok(code_uses) = attempt.result else {
                 // This run can be why the view was lost, and its sender pays nothing for it.
                 if let Some(meter) = &self.block.shared.chain.replay_meter {
                     (meter.observer).record_runs(&entries[index..=index], &[attempt.cost]);
                 }
                 return Ok(false);
             };
-            check_result(&entry.receipt, &output.receipt)
-                .and_then(|()| self.check_time_order(&entry.receipt))
+            (self.check_time_order(&entry.receipt))
                 .map_err(|error| to_block_error(entry, error))?;
-            self.block
-                .append_entry(entry, output.writes, output.code_uses);
+            let counts = executor.commit_transaction(&entry.receipt)?;
+            self.block.append_entry(entry, counts, code_uses);
         }
         if let Some(meter) = &self.block.shared.chain.replay_meter {
             meter.observer.record_runs(entries, &costs);
@@ -321,13 +366,15 @@ impl BlockReplayer {
             });
         }
         let seed = header.seed();
-        for entry in self.chunks.iter().flat_map(|chunk| chunk.iter()) {
+        let find_error = |entry: &BlockEntry| {
             let id = entry.transaction.id();
-            if let Some(draw_index) = find_wrong_draw(&seed, &id, &entry.receipt.inputs) {
-                return Err(InvalidBlock::WrongDraw { id, draw_index });
-            }
-        }
-        Ok(())
+            let draw_index = find_wrong_draw(&seed, &id, &entry.receipt.inputs)?;
+            Some(InvalidBlock::WrongDraw { id, draw_index })
+        };
+        let groups = (self.chunks.iter()).flat_map(|chunk| chunk.chunks(DRAW_GROUP_LENGTH));
+        let errors = (self.block.shared.chain.workers)
+            .map(groups, |entries| entries.iter().find_map(find_error));
+        errors.into_iter().flatten().next().map_or(Ok(()), Err)
     }
 }
 

@@ -1,8 +1,8 @@
-//! The keys that a block has accessed, and the log of its writes.
+//! The keys that a block has accessed, and every version of their values.
 //!
-//! One thread writes values while speculating workers read them and add keys. A worker can be
-//! descheduled at any time, so nothing here takes a lock: both tables only grow, and an atomic
-//! index publishes each addition. `journal/decisions/execution/parallel-execution.md` has the measurements.
+//! All threads read and write it. A thread can be descheduled at any time, so nothing here takes a
+//! lock: both tables only grow, and an atomic index publishes each addition. A key's versions form a
+//! list, newest first, and a [`Reader`] takes the first one that it may see.
 
 use std::borrow::Cow;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
@@ -28,15 +28,99 @@ pub(crate) type Value = Option<SmallVec<[u8; INLINE_VALUE_BYTES]>>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct KeyId(u32);
 
-/// The one-based index of a write in the log. The default, 0, stands for the parent's value.
+impl KeyId {
+    /// Returns a number that is at most [`VersionedMap::count_keys`].
+    pub fn to_index(self) -> usize {
+        to_zero_based(self.0)
+    }
+}
+
+/// The one-based index of a write in the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct WriteVersion(u32);
+
+impl WriteVersion {
+    /// Stands for the parent's value.
+    pub const PARENT: Self = Self(0);
+    /// Equals the version of no write.
+    pub const UNKNOWN: Self = Self(u32::MAX);
+}
+
+/// Orders the transactions that have been offered to a block, whether it includes them or not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Position(u32);
+
+impl Position {
+    /// Precedes every transaction.
+    const START: Self = Self(0);
+    pub const FIRST: Self = Self(1);
+    /// Follows every transaction.
+    pub const END: Self = Self(u32::MAX - 1);
+    /// That of a discarded write, which no reader sees.
+    const DISCARDED: Self = Self(u32::MAX);
+
+    pub fn add_offset(self, offset: usize) -> Self {
+        let sum = u32::try_from(offset)
+            .ok()
+            .and_then(|offset| self.0.checked_add(offset));
+        (sum.map(Self).filter(|sum| *sum < Self::END)).expect("a block has less than 2^32 runs")
+    }
+}
+
+/// Selects the writes that a run sees.
+///
+/// At a transaction's turn, every earlier write is committed or discarded. A write is committed only
+/// if its run has read the key's previous committed one, so the first that is visible is the latest.
+#[derive(Clone, Copy)]
+pub(crate) struct Reader {
+    pub position: Position,
+    /// It sees every write before this position.
+    pub committed_position: Position,
+    /// Between the two positions, it sees those of the calls to this contract.
+    pub contract_index: Option<u16>,
+}
+
+impl Reader {
+    /// Returns the reader that sees every write before `position`.
+    pub fn at(position: Position) -> Self {
+        Self {
+            position,
+            committed_position: position,
+            contract_index: None,
+        }
+    }
+
+    fn can_see(&self, write: &Write) -> bool {
+        let position = write.get_position();
+        position < self.committed_position
+            || position < self.position && Some(write.contract_index) == self.contract_index
+    }
+}
+
+#[repr(C)]
+struct Write {
+    key_id: KeyId,
+    position: AtomicU32,
+    /// The version below this one in its key's list.
+    previous: AtomicU32,
+    /// For a flushed sum, the key's latest write that is not one. Otherwise [`WriteVersion::UNKNOWN`].
+    origin: WriteVersion,
+    contract_index: u16,
+    value: Value,
+}
+
+impl Write {
+    fn get_position(&self) -> Position {
+        Position(self.position.load(Acquire))
+    }
+}
 
 /// A node of a binary hash trie. A link holds a one-based [`KeyId`], or 0 while it is unset.
 #[repr(C)]
 struct KeyNode {
     key: SmallVec<[u8; 40]>,
     child_links: [AtomicU32; 2],
+    /// The start of the list of its versions.
     version: AtomicU32,
     parent_path: KeyPath,
     cached_parent_value: Option<Value>,
@@ -47,7 +131,7 @@ pub(crate) struct VersionedMap {
     /// The length is a power of two. Colliding keys form a trie, so the table is never resized.
     root_links: Box<[AtomicU32]>,
     nodes: CachePadded<boxcar::Vec<KeyNode>>,
-    write_log: CachePadded<boxcar::Vec<(KeyId, Value)>>,
+    write_log: CachePadded<boxcar::Vec<Write>>,
     cached_bytes: CachePadded<AtomicUsize>,
 }
 
@@ -148,10 +232,10 @@ impl VersionedMap {
         for (key, hash) in keys.iter().zip(hashes) {
             match self
                 .search_hashed_key(key.as_ref(), hash)
-                .map(|id| self.get_version(id))
+                .map(|id| self.get_newest_version(id))
             {
-                Ok(WriteVersion(0)) => {}
-                Ok(version) => prefetch_value(&self.write_log[to_zero_based(version.0)]),
+                Ok(WriteVersion::PARENT) => {}
+                Ok(version) => prefetch_value(self.get_entry(version)),
                 Err(link) => {
                     new_keys.push(key.as_ref());
                     links.push(link);
@@ -200,19 +284,45 @@ impl VersionedMap {
         self.get_node(id).parent_path
     }
 
-    pub fn get_version(&self, id: KeyId) -> WriteVersion {
+    fn get_entry(&self, version: WriteVersion) -> &Write {
+        &self.write_log[to_zero_based(version.0)]
+    }
+
+    fn get_newest_version(&self, id: KeyId) -> WriteVersion {
         WriteVersion(self.get_node(id).version.load(Acquire))
     }
 
-    /// Returns the value that the key `id` had when [`Self::get_version`] returned `version`.
+    /// Returns the first version from `version` on that `reader` sees.
+    fn skip_invisible(&self, mut version: WriteVersion, reader: Reader) -> WriteVersion {
+        while version != WriteVersion::PARENT {
+            let write = self.get_entry(version);
+            if reader.can_see(write) {
+                break;
+            }
+            version = WriteVersion(write.previous.load(Acquire));
+        }
+        version
+    }
+
+    pub fn find_version(&self, id: KeyId, reader: Reader) -> WriteVersion {
+        self.skip_invisible(self.get_newest_version(id), reader)
+    }
+
+    /// Returns the version from which `version` differs only by sums.
+    pub fn get_origin(&self, version: WriteVersion) -> WriteVersion {
+        let origin = (version != WriteVersion::PARENT).then(|| self.get_entry(version).origin);
+        (origin.filter(|origin| *origin != WriteVersion::UNKNOWN)).unwrap_or(version)
+    }
+
+    /// Returns the value of the key `id` in `version`.
     pub fn read_value(
         &self,
         id: KeyId,
         version: WriteVersion,
         parent: &dyn StateReader,
     ) -> Result<Option<Cow<'_, [u8]>>, LocalFault> {
-        if version != WriteVersion::default() {
-            return Ok(borrow_value(&self.write_log[to_zero_based(version.0)].1));
+        if version != WriteVersion::PARENT {
+            return Ok(borrow_value(&self.get_entry(version).value));
         }
         let node = self.get_node(id);
         match &node.cached_parent_value {
@@ -221,43 +331,59 @@ impl VersionedMap {
         }
     }
 
-    /// Only one thread may call this method and the three below.
-    pub fn write_value(&self, id: KeyId, value: Value) {
-        let version = to_one_based(self.write_log.push((id, value)));
-        self.get_node(id).version.store(version, Release);
-    }
-
-    pub fn get_latest_version(&self) -> WriteVersion {
-        WriteVersion(
-            self.write_log
-                .count()
-                .checked_sub(1)
-                .map_or(0, to_one_based),
-        )
-    }
-
-    /// Yields the latest value of each key that has been written after `version`, in no fixed order.
-    pub fn iter_writes_after(
+    /// Adds the write of the transaction at `position`, which calls the contract `contract_index`.
+    pub fn write_value(
         &self,
-        version: WriteVersion,
-    ) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
-        self.iter_versions_after(version)
-            .map(|version| self.get_write(version))
+        key_id: KeyId,
+        value: Value,
+        position: Position,
+        contract_index: u16,
+    ) -> WriteVersion {
+        self.push_write(Write {
+            key_id,
+            position: position.0.into(),
+            previous: 0.into(),
+            origin: WriteVersion::UNKNOWN,
+            contract_index,
+            value,
+        })
     }
 
-    /// Yields the versions of the writes that [`Self::iter_writes_after`] yields.
-    pub fn iter_versions_after(&self, version: WriteVersion) -> impl Iterator<Item = WriteVersion> {
-        (version.0.saturating_add(1)..=self.get_latest_version().0)
-            .map(WriteVersion)
-            .filter(|version| {
-                self.get_version(self.write_log[to_zero_based(version.0)].0) == *version
-            })
+    /// Adds a value that differs from the version `origin` only by committed sums.
+    pub fn write_sum(&self, key_id: KeyId, value: Value, origin: WriteVersion) -> WriteVersion {
+        self.push_write(Write {
+            key_id,
+            position: Position::START.0.into(),
+            previous: 0.into(),
+            origin,
+            contract_index: 0,
+            value,
+        })
     }
 
-    /// Returns the key and the value of one write. Any thread may call it.
+    fn push_write(&self, write: Write) -> WriteVersion {
+        let node = self.get_node(write.key_id);
+        let version = WriteVersion(to_one_based(self.write_log.push(write)));
+        let _ = node.version.fetch_update(AcqRel, Acquire, |newest| {
+            self.get_entry(version).previous.store(newest, Relaxed);
+            Some(version.0)
+        });
+        version
+    }
+
+    /// Hides `version` from all readers. It is unlinked once no newer version of its key is left.
+    pub fn discard_write(&self, version: WriteVersion) {
+        let write = self.get_entry(version);
+        write.position.store(Position::DISCARDED.0, Release);
+        let _ = (self.get_node(write.key_id).version).fetch_update(AcqRel, Acquire, |newest| {
+            Some((self.skip_invisible(WriteVersion(newest), Reader::at(Position::END))).0)
+        });
+    }
+
+    /// Returns the key and the value of one write.
     pub fn get_write(&self, version: WriteVersion) -> (&[u8], Option<&[u8]>) {
-        let (id, value) = &self.write_log[to_zero_based(version.0)];
-        (self.get_key(*id), value.as_deref())
+        let write = self.get_entry(version);
+        (self.get_key(write.key_id), write.value.as_deref())
     }
 }
 
@@ -290,22 +416,33 @@ mod tests {
     }
 
     #[test]
-    fn a_version_keeps_its_value_and_only_the_latest_write_is_listed() {
+    fn reader_sees_the_newest_earlier_version_that_is_not_discarded() {
         let (map, parent) = (VersionedMap::new(1), State::empty());
-        let [first, second] = [b"a", b"b"].map(|key| map.intern_key(key, &parent).unwrap());
-        map.write_value(second, None);
-        let checkpoint = map.get_latest_version();
-        map.write_value(first, Some(b"old"[..].into()));
-        let old_version = map.get_version(first);
-        map.write_value(first, Some(b"new"[..].into()));
-
-        assert_eq!(
-            map.read_value(first, old_version, &parent),
-            Ok(Some(b"old".into()))
-        );
-        let expected = [(&b"b"[..], None), (b"a", Some(&b"new"[..]))];
-        assert!(map.iter_writes_after(WriteVersion::default()).eq(expected));
-        assert!(map.iter_writes_after(checkpoint).eq([expected[1]]));
+        let id = map.intern_key(b"a", &parent).unwrap();
+        let versions = [2_u8, 4, 6].map(|position| {
+            let value = Some([position][..].into());
+            map.write_value(id, value, Position(position.into()), position.into())
+        });
+        let read_value = |reader| {
+            let value = map.read_value(id, map.find_version(id, reader), &parent);
+            value.unwrap().map_or(0, |value| value[0])
+        };
+        let read_values =
+            || [2, 3, 5, 7].map(|position| read_value(Reader::at(Position(position))));
+        assert_eq!(read_values(), [0, 2, 4, 6]);
+        for (contract_index, expected) in [(None, 2), (Some(4), 4), (Some(6), 6)] {
+            let reader = Reader {
+                position: Position(7),
+                committed_position: Position(3),
+                contract_index,
+            };
+            assert_eq!(read_value(reader), expected);
+        }
+        map.discard_write(versions[1]);
+        assert_eq!(read_values(), [0, 2, 2, 6]);
+        map.discard_write(versions[2]);
+        assert_eq!(map.get_newest_version(id), versions[0]);
+        assert_eq!(map.get_write(versions[2]), (&b"a"[..], Some(&[6][..])));
     }
 
     #[test]
@@ -319,7 +456,9 @@ mod tests {
         for key in 0..6 {
             let id = map.intern_key(&[key], &parent).unwrap();
             assert_eq!(map.get_node(id).cached_parent_value.is_some(), key < 4);
-            assert!(map.read_value(id, map.get_version(id), &parent) == Ok(Some(value[..].into())));
+            assert!(
+                map.read_value(id, WriteVersion::PARENT, &parent) == Ok(Some(value[..].into()))
+            );
         }
     }
 }

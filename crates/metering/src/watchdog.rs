@@ -57,9 +57,9 @@ pub struct RunCost {
 pub enum RunKind {
     /// It can be cancelled shortly after a draw, if a [`Self::Repeated`] run follows at once.
     First,
-    /// A worker's, ahead of its turn. It is cancelled at a call after a draw, whose callee could
+    /// One before its turn. It is cancelled at a call after a draw, whose callee could
     /// reveal the draw to an earlier transaction through the caches that it fills.
-    Speculative,
+    Early,
     /// An earlier run has drawn, so all of this one counts as following a draw.
     Repeated,
     /// Its draws are not the block's, so it stays abandonable.
@@ -86,6 +86,7 @@ pub struct Watchdog<'a> {
     draw_stopwatch: Option<DrawStopwatch>,
     limit: Option<TimeLimit>,
     cost: RunCost,
+    max_fuel: u64,
     requires_shared_code: bool,
     are_limited_contracts_slow: bool,
 }
@@ -100,9 +101,15 @@ impl<'a> Watchdog<'a> {
             draw_stopwatch: None,
             limit: None,
             cost: RunCost::default(),
+            max_fuel: u64::MAX,
             requires_shared_code: false,
             are_limited_contracts_slow: false,
         }
+    }
+
+    /// Cancels the run once it has used more than `max_fuel`.
+    pub fn cancel_above_fuel(&mut self, max_fuel: u64) {
+        self.max_fuel = max_fuel;
     }
 
     /// Starts measuring the run, without limiting it.
@@ -199,6 +206,7 @@ impl<'a> Watchdog<'a> {
             && self.cost.has_drawn
             && self.cost.elapsed_ns > MAX_REPEATED_NS;
         if (self.leader).is_some_and(|(_, is_view_nullified)| is_view_nullified())
+            || self.cost.fuel > self.max_fuel
             || !is_too_late_to_repeat && (self.is_cancelled)()
         {
             return Err(AbandonReason::Cancelled);
@@ -346,7 +354,7 @@ impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
 
     fn begin_deferred_call(&mut self, is_stoppable: bool) -> Result<(), Self::Error> {
         let watchdog = &mut *self.watchdog;
-        if watchdog.get_kind() == Some(RunKind::Speculative) {
+        if watchdog.get_kind() == Some(RunKind::Early) {
             return Err(Interruption::Abandoned(AbandonReason::Cancelled));
         }
         if is_stoppable

@@ -172,10 +172,7 @@ impl TestChain {
     /// Builds the next block without appending it.
     pub fn build_block(&self, transactions: &[SignedTransaction]) -> (Block, ChainState) {
         let mut builder = self.start_block();
-        // As in a node, the first batch tells the builder which actions to run in parallel.
-        for batch in transactions.chunks(32) {
-            builder.execute(batch).unwrap();
-        }
+        builder.execute(transactions).unwrap();
         builder.seal().unwrap()
     }
 

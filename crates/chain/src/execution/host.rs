@@ -129,6 +129,10 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
 
 impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
     fn find_code_hash(&mut self, contract: &Name) -> Result<Option<Hash>, Halt> {
+        if *contract != self.contract && !self.state.permit_contract_call() {
+            // The code only unwinds an early run whose result will be discarded.
+            return Err(ErrorCode::Unreachable.into());
+        }
         match records::read_active_deployment(self.state, contract, self.environment.slot)? {
             Some(deployment) if deployment.is_paused => Err(ErrorCode::ContractPaused.into()),
             deployment => Ok(deployment.map(|deployment| deployment.code_hash)),
@@ -172,7 +176,7 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
 
     fn has_account(&mut self, name: &Name) -> Result<bool, Halt> {
         let id = with_name_key(ACCOUNT_PREFIX, name, |key| self.access_key(key))?;
-        let has_account = self.state.read_by_id(id)?.is_some();
+        let has_account = self.state.ignore_sums().has_value(id)?;
         self.finish_access(has_account)
     }
 
@@ -238,7 +242,7 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
 
     fn check_meter(&mut self, fuel: u64) -> Result<(), Halt> {
         if !self.state.report_progress() {
-            // The code only unwinds a speculative run whose result will be discarded.
+            // The code only unwinds an early run whose result will be discarded.
             return Err(ErrorCode::Unreachable.into());
         }
         self.meter.run_checkpoint(CheckpointKind::Interval, fuel)?;

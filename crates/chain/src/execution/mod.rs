@@ -2,8 +2,8 @@
 //!
 //! It has two phases. *Running* the action yields uncommitted writes and a bill. *Settling*
 //! applies the storage quota, charges the payer and creates the receipt. Many transactions share a
-//! contract's storage counter or a sponsor's window, so one that changes either is settled only at
-//! its turn in the block.
+//! contract's storage counter or a sponsor's window, so a change to either is only recorded as a
+//! [sum](crate::shared_sums).
 
 mod allowance;
 mod host;
@@ -21,6 +21,7 @@ use std::convert::Infallible;
 use meterchain_metering::window::WindowOverflow;
 use meterchain_metering::{FuelBand, InputSource};
 use meterchain_state::{StateReader, WriteSet};
+use meterchain_types::state_key::{ACCOUNT_PREFIX, with_name_key};
 use meterchain_types::{
     Account, EpochConfig, ErrorCode, LocalFault, Name, Receipt, ResourceCost, Rules,
     SignedTransaction, Transaction,
@@ -41,7 +42,8 @@ pub(crate) use self::system::create_account;
 use crate::RecentHistory;
 use crate::abi_check::has_matching_abi;
 use crate::block_state::{BlockState, BlockWrites};
-use crate::transaction_state::{PendingWrites, TransactionState};
+use crate::shared_sums::AllowanceCheck;
+use crate::transaction_state::TransactionState;
 
 /// Runs contract calls. A tracer implements it by wrapping `host` and delegating to an [`Engine`].
 pub trait ContractRunner: Sync {
@@ -99,11 +101,11 @@ pub struct Environment<'a> {
 
 /// The result of one transaction. Nothing has been written yet.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct TransactionOutput<W = WriteSet> {
+pub struct TransactionOutput {
     /// The receipt.
     pub receipt: Receipt,
     /// The changes to state, the charge to the sender included.
-    pub writes: W,
+    pub writes: WriteSet,
     /// The highest total fuel that the top-level contract reserved.
     pub reserved_fuel: Option<u64>,
     /// What a block must have left for this transaction. It does not depend on what was drawn, so
@@ -134,49 +136,10 @@ impl From<ExecutionError<Infallible>> for LocalFault {
 
 /// The result of [`run_transaction`], whose writes are in the [`TransactionState`].
 pub(crate) struct TransactionRun {
-    receipt: Receipt,
+    pub receipt: Receipt,
     reserved_fuel: Option<u64>,
-    required_cost: ResourceCost,
-    allowance_verdict: Result<(), ErrorCode>,
-    deferred_settlement: Option<Box<Settlement>>,
-    code_uses: Vec<CodeUse>,
-}
-
-impl TransactionRun {
-    /// Returns whether the sponsor's allowance still gives the verdict that a speculative run saw.
-    /// That run did not record the read, or each sponsored transaction would invalidate the next.
-    pub fn is_sponsor_check_current(
-        &self,
-        rules: &Rules,
-        state: &impl StateReader,
-        transaction: &SignedTransaction,
-        slot: u64,
-    ) -> Result<bool, LocalFault> {
-        let Some(sponsor_name) = &transaction.options.sponsor else {
-            return Ok(true);
-        };
-        let windows = PayerWindows::read_sponsored(rules, state, sponsor_name, transaction)?;
-        let verdict = check_allowance(compute_available_us(windows, slot), transaction);
-        Ok(verdict == self.allowance_verdict)
-    }
-
-    /// Completes the transaction. `state` holds its writes over those of all earlier transactions.
-    pub fn into_output(
-        mut self,
-        mut state: TransactionState<'_>,
-    ) -> Result<TransactionOutput<PendingWrites>, LocalFault> {
-        if let Some(settlement) = self.deferred_settlement {
-            settlement.apply_to(&mut state, &mut self.receipt)?;
-        }
-        Ok(TransactionOutput {
-            receipt: self.receipt,
-            writes: state.writes,
-            reserved_fuel: self.reserved_fuel,
-            required_cost: self.required_cost,
-            logs: Vec::new(),
-            code_uses: self.code_uses,
-        })
-    }
+    pub required_cost: ResourceCost,
+    pub code_uses: Vec<CodeUse>,
 }
 
 /// Executes `transaction`, which has passed R2, on `state`. `sender` is its account in `state`.
@@ -217,13 +180,8 @@ pub fn execute_with_allowance<S: InputSource>(
         ..*environment
     };
     let writes = BlockWrites::new(0);
-    let mut state = TransactionState::new(
-        BlockState {
-            parent: state,
-            writes: &writes,
-        },
-        None,
-    );
+    let block_state = BlockState::new(state, &writes);
+    let mut state = TransactionState::new(block_state, None);
     let output = run_with_allowance(
         environment,
         &mut state,
@@ -231,9 +189,9 @@ pub fn execute_with_allowance<S: InputSource>(
         sender,
         available_us,
         source,
-    )?
-    .into_output(state)?;
-    output.writes.commit_to(&writes.map);
+    )?;
+    (writes.log.lock()).commit(block_state, environment.slot, &state.publish_writes(0))?;
+    writes.flush_sums();
     Ok(TransactionOutput {
         receipt: output.receipt,
         writes: writes.to_write_set(),
@@ -244,7 +202,7 @@ pub fn execute_with_allowance<S: InputSource>(
     })
 }
 
-/// The part of [`execute_transaction`] that may run before the transaction's turn.
+/// Like [`execute_transaction`], but leaves the writes in `state`.
 pub(crate) fn run_transaction<S: InputSource>(
     environment: &Environment<'_>,
     state: &mut TransactionState<'_>,
@@ -263,19 +221,22 @@ pub(crate) fn run_transaction<S: InputSource>(
     )
 }
 
-/// See [`TransactionRun::is_sponsor_check_current`] for why it reads the block's state.
+/// Returns what the payer has left. Only its comparison with `max_cpu_us` is validated.
 pub(crate) fn read_available_us(
     environment: &Environment<'_>,
     state: &TransactionState<'_>,
     transaction: &SignedTransaction,
     sender: &Account,
 ) -> Result<Result<u64, WindowOverflow>, LocalFault> {
-    let windows = PayerWindows::read(
-        environment.rules,
-        &state.get_block_state(),
-        transaction,
-        sender,
-    )?;
+    let windows = PayerWindows::read(environment.rules, &state.ignore_sums(), transaction, sender)?;
+    if let (Some(sponsor), Some(windows)) = (&transaction.options.sponsor, &windows) {
+        let check = AllowanceCheck {
+            account_id: with_name_key(ACCOUNT_PREFIX, sponsor, |key| state.intern_key(key))?,
+            max_cpu_us: transaction.max_cpu_us,
+        };
+        let verdict = check.evaluate(&windows.payer, environment.slot);
+        state.sums.borrow_mut().allowance_check = Some((check, verdict));
+    }
     Ok(compute_available_us(windows, environment.slot))
 }
 
@@ -291,8 +252,7 @@ pub(crate) fn run_with_allowance<S: InputSource>(
     let mut storage_deltas = StorageDeltas::default();
     let mut code_uses = Vec::new();
     let sponsored_unpaid_us = find_sponsored_unpaid_us(environment.rules, state, transaction)?;
-    let allowance_verdict = check_allowance(available_us, transaction);
-    let verdict = match allowance_verdict {
+    let verdict = match check_allowance(available_us, transaction) {
         Ok(()) if !has_matching_abi(state, transaction, environment.slot)? => {
             Err(ErrorCode::AbiMismatch)
         }
@@ -332,18 +292,11 @@ pub(crate) fn run_with_allowance<S: InputSource>(
         contract: transaction.contract,
         storage_deltas,
     };
-    let deferred_settlement = if settlement.has_shared_record() {
-        Some(Box::new(settlement))
-    } else {
-        settlement.apply_to(state, &mut receipt)?;
-        None
-    };
+    settlement.apply_to(state, &mut receipt)?;
     Ok(TransactionRun {
         receipt,
         reserved_fuel,
         required_cost,
-        allowance_verdict,
-        deferred_settlement,
         code_uses,
     })
 }

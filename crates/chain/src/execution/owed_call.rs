@@ -82,7 +82,8 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
     }
 
     fn read_debtor_limit(&self, limits: OwedCallLimits) -> Result<u64, Halt> {
-        let quota_bytes = read_storage_quota(self.state, &self.contract)?.unwrap_or(0);
+        let quota_bytes =
+            read_storage_quota(&self.state.ignore_sums(), &self.contract)?.unwrap_or(0);
         Ok(quota_bytes.max(limits.min_debtor_bytes))
     }
 

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use meterchain_metering::window::add_charge;
-use meterchain_types::state_key::{ACCOUNT_PREFIX, with_name_key};
+use meterchain_types::state_key::{ACCOUNT_PREFIX, STORAGE_USAGE_PREFIX, with_name_key};
 use meterchain_types::{Account, ErrorCode, LocalFault, Name, Outcome, Receipt, state_key};
 use meterchain_vm::Halt;
 
-use crate::records::{
-    decode_record, read_account, read_sponsored_usage, read_storage_quota, read_storage_usage,
-};
+use crate::records::{decode_record, read_account, read_sponsored_usage, read_storage_quota};
+use crate::shared_sums::{QuotaCheck, SponsorCharge};
 use crate::transaction_state::TransactionState;
+use crate::versioned_map::KeyId;
 
 /// The changes in the bytes that count against each contract's quota.
 #[derive(Default)]
@@ -50,12 +50,12 @@ impl StorageDeltas {
         self.check_before_draw(state, top_contract)?;
         for (contract, &delta) in self.total.iter().filter(|(_, delta)| **delta != 0) {
             // A contract that is over its quota can still run actions that do not increase its usage.
-            let usage_bytes = if delta > 0 && self.before_draw.is_none() {
+            let usage_id = if delta > 0 && self.before_draw.is_none() {
                 check_quota(state, contract, delta)?
             } else {
-                compute_usage_bytes(state, contract, delta)?
+                check_usage(state, contract, delta, Some(u64::MAX))?
             };
-            state.write_record(&state_key::storage_usage(contract), &usage_bytes)?;
+            state.sums.get_mut().storage_deltas.push((usage_id, delta));
         }
         Ok(())
     }
@@ -76,19 +76,13 @@ pub(super) struct Settlement {
 }
 
 impl Settlement {
-    /// Returns whether it depends on a record that many senders change.
-    pub fn has_shared_record(&self) -> bool {
-        let StorageDeltas { total, before_draw } = &self.storage_deltas;
-        self.sponsor_name.is_some() || !total.is_empty() || before_draw.is_some()
-    }
-
     pub fn apply_to(
         self,
         state: &mut TransactionState<'_>,
         receipt: &mut Receipt,
     ) -> Result<(), LocalFault> {
         receipt.scaled_usage = match &self.sponsor_name {
-            Some(name) => read_account(state, name)?.unwrap_or_default().window,
+            Some(name) => self.read_sponsor(state, name)?.unwrap_or_default().window,
             None => self.sender.window,
         }
         .scaled_usage;
@@ -102,6 +96,25 @@ impl Settlement {
         }
         let result = self.charge_bill(state, receipt);
         discard_on_failure(result, state, receipt)
+    }
+
+    /// Returns the sponsor's account. Its charge becomes a sum, unless the transaction can write
+    /// that account itself.
+    fn read_sponsor(
+        &self,
+        state: &mut TransactionState<'_>,
+        name: &Name,
+    ) -> Result<Option<Account>, LocalFault> {
+        with_name_key(ACCOUNT_PREFIX, name, |key| {
+            if *name == self.sender_name || state.find_write(key).is_some() {
+                return read_account(state, name);
+            }
+            state.sums.get_mut().sponsor_charge = Some(SponsorCharge {
+                account_id: state.intern_key(key)?,
+                charged_us: None,
+            });
+            read_account(&state.ignore_sums(), name)
+        })
     }
 
     fn charge_bill(
@@ -136,8 +149,11 @@ impl Settlement {
             Ok::<_, Halt>(state.write_record(key, &sender)?)
         })?;
         if let Some(sponsor_name) = &self.sponsor_name {
-            let mut sponsor =
-                read_account(state, sponsor_name)?.ok_or(ErrorCode::AllowanceExceeded)?;
+            let sponsor = match state.has_sponsor_sum() {
+                true => read_account(&state.ignore_sums(), sponsor_name)?,
+                false => read_account(state, sponsor_name)?,
+            };
+            let mut sponsor = sponsor.ok_or(ErrorCode::AllowanceExceeded)?;
             let player_window =
                 read_sponsored_usage(state, sponsor_name, &sponsor, &self.sender_name)?;
             let player_key = state_key::sponsored_usage(sponsor_name, &self.sender_name);
@@ -150,11 +166,19 @@ impl Settlement {
                     unpaid_us => state.write_record(&create_key(), &unpaid_us)?,
                 }
             }
-            payer_window = charge(sponsor.window)?;
+            let charged_window = charge(sponsor.window);
+            if charged_window.is_err() {
+                // This outcome depends on the exact window.
+                read_account(state, sponsor_name)?;
+            }
+            payer_window = charged_window?;
             sponsor.window = payer_window;
-            with_name_key(ACCOUNT_PREFIX, sponsor_name, |key| {
-                state.write_record(key, &sponsor)
-            })?;
+            match &mut state.sums.get_mut().sponsor_charge {
+                Some(sum) => sum.charged_us = Some(charged_us),
+                None => with_name_key(ACCOUNT_PREFIX, sponsor_name, |key| {
+                    state.write_record(key, &sponsor)
+                })?,
+            }
         }
         receipt.scaled_usage = payer_window.scaled_usage;
         Ok(())
@@ -178,24 +202,33 @@ fn discard_on_failure(
     Ok(())
 }
 
-fn compute_usage_bytes(
+/// Returns the key of the storage usage of `contract`, unless `delta` takes that above `quota_bytes`.
+fn check_usage(
     state: &TransactionState<'_>,
     contract: &Name,
     delta: i64,
-) -> Result<u64, Halt> {
-    let usage_bytes = read_storage_usage(state, contract)?.checked_add_signed(delta);
-    Ok(usage_bytes.ok_or(ErrorCode::ArithmeticOverflow)?)
+    quota_bytes: Option<u64>,
+) -> Result<KeyId, Halt> {
+    let usage_id = with_name_key(STORAGE_USAGE_PREFIX, contract, |key| state.intern_key(key))?;
+    let check = QuotaCheck {
+        usage_id,
+        delta,
+        quota_bytes,
+    };
+    let verdict = check.evaluate(state.read_storage_usage(usage_id)?);
+    let checks = &mut state.sums.borrow_mut().quota_checks;
+    if checks.last() != Some(&(check, verdict)) {
+        checks.push((check, verdict));
+    }
+    Ok(verdict.map(|()| usage_id)?)
 }
 
-/// Returns the storage usage of `contract` after `delta`, unless that exceeds its quota.
+/// Like [`check_usage`], with the contract's quota.
 pub(super) fn check_quota(
     state: &TransactionState<'_>,
     contract: &Name,
     delta: i64,
-) -> Result<u64, Halt> {
-    let usage_bytes = compute_usage_bytes(state, contract, delta)?;
-    if read_storage_quota(state, contract)?.is_none_or(|quota_bytes| usage_bytes > quota_bytes) {
-        return Err(ErrorCode::QuotaExceeded.into());
-    }
-    Ok(usage_bytes)
+) -> Result<KeyId, Halt> {
+    let quota_bytes = read_storage_quota(&state.ignore_sums(), contract)?;
+    check_usage(state, contract, delta, quota_bytes)
 }

@@ -91,7 +91,7 @@ fn trial_fuel_abandons_long_runs_and_large_reservations() {
     let mut chain = create_chain(0);
     for worker_count in [0, 2] {
         chain.chain = Chain::new(chain.chain.id(), WorkerPool::new(2).unwrap())
-            .with_speculation_workers(worker_count);
+            .with_execution_threads(worker_count + 1);
         let runs = run_batch(&chain, trial, &scripts.repeat(60));
         let abandoned = Abandoned(TrialFuel);
         assert_eq!(
@@ -194,7 +194,7 @@ fn cancelled_replay_gives_no_verdict_and_can_be_repeated() {
     let (block, head) = chain.build_block(&transactions);
     for worker_count in [0, 2] {
         let validator = Chain::new(chain.chain.id(), WorkerPool::new(2).unwrap())
-            .with_speculation_workers(worker_count);
+            .with_execution_threads(worker_count + 1);
         for max_poll_count in [0, 1, 5] {
             let poll_count = Cell::new(0);
             let is_cancelled = || poll_count.replace(poll_count.get() + 1) >= max_poll_count;

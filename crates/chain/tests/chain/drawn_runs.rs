@@ -244,7 +244,7 @@ fn long_run_that_has_drawn_is_cancelled_only_on_a_worker() {
     let time_range = TimeRange::from_slot(chain.head.header.slot).unwrap();
     let config = RecorderConfig::new(clocks.clone(), parameters, time_range, Hash::ZERO);
     let id = sign_script(&chain, &[], 20_000).id();
-    for (kind, expected) in [(RunKind::First, false), (RunKind::Speculative, true)] {
+    for (kind, expected) in [(RunKind::First, false), (RunKind::Early, true)] {
         let is_obsolete = Cell::new(false);
         let is_cancelled = || is_obsolete.get();
         let mut watchdog = Watchdog::new(&is_cancelled);

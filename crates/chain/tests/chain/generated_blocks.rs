@@ -193,7 +193,7 @@ fn parallel_execution_equals_serial_execution_on_generated_blocks() {
             .sign_transactions(600);
             let mut parallel = serial.clone();
             parallel.chain =
-                (parallel_chain.clone()).with_speculation_workers(rng.random_range(1..7));
+                (parallel_chain.clone()).with_execution_threads(rng.random_range(2..8));
             let cut_length = rng.random_range(100..1_000);
             let expected = build_in_batches(&serial, &transactions, cut_length);
             assert!(

@@ -20,7 +20,7 @@ use crate::support::*;
 fn create_parallel_fork(chain: &TestChain) -> TestChain {
     let mut fork = chain.clone();
     fork.chain =
-        Chain::new(chain.chain.id(), WorkerPool::new(4).unwrap()).with_speculation_workers(4);
+        Chain::new(chain.chain.id(), WorkerPool::new(4).unwrap()).with_execution_threads(5);
     fork
 }
 
@@ -120,25 +120,6 @@ fn account_changes_within_a_batch_invalidate_speculative_results() {
             parallel.append_block(&transactions) == serial.append_block(&transactions),
             "seed {seed}"
         );
-    }
-}
-
-#[test]
-fn senders_are_spaced_only_if_the_batch_cannot_fill_the_block() {
-    let chain = create_parallel_fork(&TestChain::with_genesis(|genesis| {
-        genesis.parameters = meterchain_types::Parameters::for_capacity(1_000);
-    }));
-    let mut builder = chain.start_block();
-    builder.execute(&[chain.sign_roll("player2")]).unwrap();
-    for (count, expected_reordered) in [(10, true), (1_000, false)] {
-        let selected = ["player0", "player1"]
-            .map(|sender| vec![chain.sign_roll(sender); count])
-            .concat();
-        let mut spaced = selected.clone();
-        if let Some(order) = builder.space_senders(spaced.iter()) {
-            spaced = order.iter().map(|index| spaced[*index].clone()).collect();
-        }
-        assert_eq!(spaced != selected, expected_reordered);
     }
 }
 

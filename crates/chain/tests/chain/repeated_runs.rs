@@ -55,7 +55,7 @@ impl WallClock for CommitterWallClock {
 fn create_parallel_chain() -> TestChain {
     let mut chain = TestChain::default();
     chain.chain =
-        Chain::new(chain.chain.id(), WorkerPool::new(4).unwrap()).with_speculation_workers(4);
+        Chain::new(chain.chain.id(), WorkerPool::new(4).unwrap()).with_execution_threads(5);
     chain
 }
 

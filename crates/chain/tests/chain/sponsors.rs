@@ -187,7 +187,7 @@ fn parallel_execution_equals_serial_execution_while_the_sponsor_runs_out() {
     for _ in 0..12 {
         let mut parallel = serial.clone();
         parallel.chain =
-            Chain::new(serial.chain.id(), WorkerPool::new(4).unwrap()).with_speculation_workers(4);
+            Chain::new(serial.chain.id(), WorkerPool::new(4).unwrap()).with_execution_threads(5);
         let sign_next = |index: u64| {
             sign_sponsored(
                 &serial,
