@@ -7,7 +7,7 @@ use tracing_subscriber::filter::Targets;
 const FAULT_START_MS: u64 = 8_000;
 const WINDOW_MS: u64 = 2_000;
 
-/// By default, each call stands for 100 `arcade` transactions, in its size and its replay time.
+/// By default, each call stands for 35 `arcade` transactions, in its size and its replay time.
 #[derive(Parser)]
 struct Arguments {
     #[arg(long, default_value_t = 1)]
@@ -16,11 +16,11 @@ struct Arguments {
     producer_count: usize,
     #[arg(long, default_value_t = 24_000)]
     duration_ms: u64,
-    #[arg(long, default_value_t = 400)]
+    #[arg(long, default_value_t = 1_150)]
     calls_per_second: u64,
-    #[arg(long, default_value_t = 20_000)]
+    #[arg(long, default_value_t = 7_000)]
     call_bytes: usize,
-    #[arg(long, default_value_t = 600)]
+    #[arg(long, default_value_t = 200)]
     call_time_us: u64,
     /// The capacity of each machine's link.
     #[arg(long)]

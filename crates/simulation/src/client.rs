@@ -19,7 +19,7 @@ use crate::LosingPath;
 use crate::checker::Checker;
 use crate::cluster::studio::is_revocable;
 use crate::machine::Machine;
-use crate::scenario::PLAYER_COUNT;
+use crate::scenario::{PADDED_PLAYER_COUNT, PLAYER_COUNT};
 
 /// Longer than any run, so that only a transaction with a deliberately short lifetime expires.
 const LIFETIME_SLOTS: u64 = 400;
@@ -38,7 +38,7 @@ pub(crate) struct TransactionGenerator {
 
 impl TransactionGenerator {
     pub fn new(chain_id: Hash, seed: u64) -> Self {
-        let names = (0..PLAYER_COUNT).map(|index| format!("player{index}"));
+        let names = (0..PADDED_PLAYER_COUNT).map(|index| format!("player{index}"));
         let players = names
             .map(|name| (parse_name(&name), derive_devnet_key(&name)))
             .collect();
@@ -91,8 +91,8 @@ impl TransactionGenerator {
 
     /// Returns a light call of a random player, whose arguments have `byte_count` bytes.
     pub fn generate_padded_call(&mut self, byte_count: usize, slot: u64) -> SignedTransaction {
-        let call = ("arcade", "roll", vec![0; byte_count], DEFAULT_MAX_CPU_US);
-        let player_index = self.rng.random_range(1..PLAYER_COUNT);
+        let call = ("arcade", "roll", self.generate_padding(byte_count), DEFAULT_MAX_CPU_US);
+        let player_index = self.rng.random_range(1..PADDED_PLAYER_COUNT);
         self.sign_call(player_index, call, slot + LIFETIME_SLOTS)
     }
 
@@ -167,6 +167,13 @@ impl TransactionGenerator {
             transaction,
             &[&derive_devnet_key("operator")],
         )
+    }
+
+    /// Returns bytes that cannot be compressed.
+    fn generate_padding(&mut self, byte_count: usize) -> Vec<u8> {
+        let mut bytes = vec![0; byte_count];
+        self.rng.fill(&mut bytes[..]);
+        bytes
     }
 
     fn create_battle(&self) -> Call {

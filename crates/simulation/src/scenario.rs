@@ -15,6 +15,8 @@ use crate::machine::{MESH_PORT, Machine};
 use crate::{Attack, LosingPath, Topology, VotingStyle};
 
 pub(crate) const PLAYER_COUNT: usize = 8;
+/// The players that send padded calls. Fewer would each exceed a sender's share of the light lane.
+pub(crate) const PADDED_PLAYER_COUNT: usize = 256;
 /// Any number of clocks can be this wrong. At most `f` producers' clocks are off by more.
 pub(crate) const MAX_COMMON_CLOCK_OFFSET_MS: i64 = 2_000;
 const DAY_MS: i64 = 86_400_000;
@@ -163,7 +165,8 @@ pub struct Scenario {
     pub backlog_count: usize,
     /// A steady load whose latency is reported. It goes to the machines that no fault names, if any.
     pub transfers_per_second: u64,
-    /// Unless 0, calls with arguments of this size replace those transfers, so that each stands for many.
+    /// Unless 0, calls with arguments of this size replace those transfers, so that each stands for
+    /// many. Above 7,000 bytes they take the heavy lane.
     pub transfer_bytes: usize,
     /// The time that a healthy machine takes to execute or replay one transaction.
     pub transaction_time_us: u64,
@@ -370,7 +373,11 @@ impl Scenario {
     }
 
     pub(crate) fn create_genesis(&self) -> Genesis {
-        let mut genesis = create_genesis(self.producer_count, PLAYER_COUNT);
+        let player_count = match self.transfer_bytes {
+            0 => PLAYER_COUNT,
+            _ => PADDED_PLAYER_COUNT,
+        };
+        let mut genesis = create_genesis(self.producer_count, player_count);
         genesis.protocol_version = self.genesis_rules.version;
         genesis.parameters = Parameters::for_capacity(self.capacity_per_second);
         // `player0` exhausts its allowance after a few transactions.
