@@ -7,7 +7,8 @@ use tracing_subscriber::filter::Targets;
 const FAULT_START_MS: u64 = 8_000;
 const WINDOW_MS: u64 = 2_000;
 
-/// By default, each call stands for 35 `arcade` transactions, in its size and its replay time.
+/// By default, each call stands for 25 `arcade` transactions in its replay time, and for 2.5 in its
+/// size. The load is then 40,000 a second, on links with ten times the given capacity.
 #[derive(Parser)]
 struct Arguments {
     #[arg(long, default_value_t = 1)]
@@ -16,11 +17,11 @@ struct Arguments {
     producer_count: usize,
     #[arg(long, default_value_t = 24_000)]
     duration_ms: u64,
-    #[arg(long, default_value_t = 1_150)]
+    #[arg(long, default_value_t = 1_600)]
     calls_per_second: u64,
-    #[arg(long, default_value_t = 7_000)]
+    #[arg(long, default_value_t = 300)]
     call_bytes: usize,
-    #[arg(long, default_value_t = 200)]
+    #[arg(long, default_value_t = 150)]
     call_time_us: u64,
     /// The capacity of each machine's link.
     #[arg(long)]

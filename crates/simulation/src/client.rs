@@ -91,7 +91,12 @@ impl TransactionGenerator {
 
     /// Returns a light call of a random player, whose arguments have `byte_count` bytes.
     pub fn generate_padded_call(&mut self, byte_count: usize, slot: u64) -> SignedTransaction {
-        let call = ("arcade", "roll", self.generate_padding(byte_count), DEFAULT_MAX_CPU_US);
+        let call = (
+            "arcade",
+            "roll",
+            self.generate_padding(byte_count),
+            DEFAULT_MAX_CPU_US,
+        );
         let player_index = self.rng.random_range(1..PADDED_PLAYER_COUNT);
         self.sign_call(player_index, call, slot + LIFETIME_SLOTS)
     }

@@ -9,6 +9,7 @@ mod checker;
 mod client;
 mod cluster;
 mod coin;
+mod downlink;
 mod machine;
 #[cfg(test)]
 mod mesh_tests;

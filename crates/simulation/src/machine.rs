@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::downlink::Downlink;
 use crate::observation::Monitor;
 use crate::runtime::{WakeQueue, get_work_times, is_task_thread};
 
@@ -123,7 +124,6 @@ pub(crate) enum TaskKind {
 pub(crate) enum Resource {
     Cpu,
     Uplink,
-    Downlink,
 }
 
 pub(crate) struct Machine {
@@ -142,7 +142,8 @@ pub(crate) struct Machine {
     pub kill_count: Mutex<u64>,
     cpu_time_ns: Mutex<u64>,
     /// When each [`Resource`] finishes its queued work.
-    idle_times: Mutex<[SystemTime; 3]>,
+    idle_times: Mutex<[SystemTime; 2]>,
+    downlink: Mutex<Downlink>,
 }
 
 impl Machine {
@@ -167,7 +168,8 @@ impl Machine {
             monitor: None,
             kill_count: Mutex::default(),
             cpu_time_ns: Mutex::default(),
-            idle_times: Mutex::new([SystemTime::UNIX_EPOCH; 3]),
+            idle_times: Mutex::new([SystemTime::UNIX_EPOCH; 2]),
+            downlink: Mutex::default(),
         }
     }
 
@@ -279,11 +281,10 @@ impl Machine {
             self.clock.current(),
             self.get_transfer_time(byte_count),
         );
-        destination.occupy(
-            Resource::Downlink,
-            departure_time + transit_time,
-            destination.get_transfer_time(byte_count),
-        )
+        let duration = destination.get_transfer_time(byte_count);
+        let mut downlink = destination.downlink.lock();
+        downlink.forget_until(self.clock.current());
+        downlink.reserve(departure_time + transit_time, duration)
     }
 
     pub fn draw_sync_latency(&self) -> Duration {

@@ -166,7 +166,7 @@ pub struct Scenario {
     /// A steady load whose latency is reported. It goes to the machines that no fault names, if any.
     pub transfers_per_second: u64,
     /// Unless 0, calls with arguments of this size replace those transfers, so that each stands for
-    /// many. Above 7,000 bytes they take the heavy lane.
+    /// many. The scheduler limits calls of over 300 bytes by their size.
     pub transfer_bytes: usize,
     /// The time that a healthy machine takes to execute or replay one transaction.
     pub transaction_time_us: u64,

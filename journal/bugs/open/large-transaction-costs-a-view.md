@@ -12,5 +12,5 @@ with 7 producers at 20 Mbit/s, and 3.5 s with 21 at 50 Mbit/s. Most of the large
 **Why it is open.** At 20 Mbit/s, forwarding 500,000 bytes and sending them twice takes 600 ms, which exceeds a slot. One route would halve the sending, but would depend
 on every producer. Never trying would keep large calls off all links.
 
-**Test.** `known_issue_large_calls_cost_no_slot_at_10_mbit`. `large_calls_cost_no_slot_at_20_mbit` missed 3 slots only while the simulation delivered each message at once. The first test of 20 Mbit/s
+**Test.** `large_calls_cost_no_slot_at_10_mbit`, which passes since the simulation keeps a downlink free until a packet arrives. `large_calls_cost_no_slot_at_20_mbit` missed 3 slots only while the simulation delivered each message at once. The first test of 20 Mbit/s
 modelled one relay that sends five copies. Fragments ended that, so `0da7c75` replaced it with a simulation, but only at 10 Mbit/s.

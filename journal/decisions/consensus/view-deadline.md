@@ -99,7 +99,7 @@ by hundreds of milliseconds with the position of the first degraded turn. The gu
 
 | Channel | State |
 |---|---|
-| Queued bytes | Closed for bytes in flight, in reads of one packet, on both paths and for the reconnect. A queue of over 0.3 s is an assumption, and [datagrams can build one](../../bugs/open/datagram-burst-silences-leader.md). Unacknowledged bytes are not limited |
+| Queued bytes | Closed for bytes in flight, in reads of one packet, on both paths and for the reconnect. A queue of over 0.3 s is an assumption, and [datagrams can build one](../../bugs/fixed/draws/datagram-burst-silences-leader.md). Unacknowledged bytes are not limited |
 | Drafts | Closed. A draft follows its leader's vote, and nothing of its time decides the skip |
 | A held proposal without its block; the voter's own stop; the leader's seal | Closed |
 | A hung disk | An explicit decline, for the journal, the block log and state reads |

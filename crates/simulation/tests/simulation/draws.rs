@@ -105,10 +105,29 @@ fn large_receipt_on_a_thin_link_cancels_no_draw() {
 }
 
 #[test]
-#[should_panic(expected = "cancelled draws")]
-fn known_issue_large_receipt_in_datagrams_cancels_no_draw() {
+fn large_receipt_in_datagrams_cancels_no_draw() {
     let flip = Flip(LosingPath::with_events(240_000));
     check_draws(&create_scenario(&[THIN_LINK], &[flip], 12_000));
+}
+
+/// The datagrams for the one distant producer enter the uplink ahead of the TCP segments for the near ones.
+fn check_draws_beside_a_distant_producer(kbit_per_second: u64, seed: u64) {
+    let flip = Flip(LosingPath::with_events(240_000));
+    let mut scenario = create_scenario(&[SlowLink { kbit_per_second }], &[flip], 12_000);
+    scenario.add_fault(0, scenario.duration_ms, [3], FixedDelay { delay_ms: 60 });
+    check_draws(&Scenario { seed, ..scenario });
+}
+
+#[test]
+fn large_receipt_for_a_distant_producer_cancels_no_draw() {
+    check_draws_beside_a_distant_producer(3_000, 1);
+}
+
+/// About three seeds in four fail.
+#[test]
+#[should_panic(expected = "cancelled draws")]
+fn known_issue_large_receipt_for_a_distant_producer_cancels_no_draw_at_1_mbit() {
+    (1..=8).for_each(|seed| check_draws_beside_a_distant_producer(1_000, seed));
 }
 
 #[test]

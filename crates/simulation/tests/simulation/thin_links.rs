@@ -121,13 +121,8 @@ fn large_calls_travel_in_fragments_among_21_producers_at_50_mbit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a large call costs slots on a thin link")]
-fn known_issue_large_calls_cost_no_slot_at_10_mbit() {
-    assert_eq!(
-        count_slots_missed_for_large_calls(7, 10_000),
-        0,
-        "known issue: a large call costs slots on a thin link"
-    );
+fn large_calls_cost_no_slot_at_10_mbit() {
+    assert_eq!(count_slots_missed_for_large_calls(7, 10_000), 0);
 }
 
 #[test]

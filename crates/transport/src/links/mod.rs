@@ -7,6 +7,7 @@
 
 mod coding;
 mod inbox;
+mod keepalive;
 mod outbox;
 mod regions;
 mod session;
@@ -31,6 +32,7 @@ use tokio::sync::mpsc;
 
 use self::coding::{Layout, MAX_SHARD_BYTES};
 use self::inbox::Inbox;
+use self::keepalive::KeepaliveSchedule;
 use self::outbox::{Outbox, Payload, WINDOW_BYTES};
 pub use self::regions::RegionMap;
 use self::session::{Secret, Session};
@@ -138,6 +140,7 @@ struct State {
     tick: u64,
     /// The peers that the last announcement called near.
     near_peers: Vec<Name>,
+    keepalives: KeepaliveSchedule,
 }
 
 /// The links to all other producers. Clones share them.
@@ -175,7 +178,9 @@ impl Links {
         if let Some(socket) = socket {
             let (prober, receiver) = (links.clone(), links.clone());
             (context.child("probes")).spawn(|context| prober.send_probes(context));
-            let transmitting = transmit_datagrams(socket.clone(), queue);
+            let transmitter = links.clone();
+            let poll_keepalives = move |byte_count| transmitter.poll_keepalives(byte_count);
+            let transmitting = transmit_datagrams(socket.clone(), queue, poll_keepalives);
             context.child("transmitter").spawn(|_| transmitting);
             (context.child("receiver")).spawn(|_| receiver.receive_datagrams(socket));
         }
@@ -220,7 +225,7 @@ impl Links {
         let mut add_message = |key: &PublicKey| {
             let link = state.links.get_mut(key).filter(|link| link.is_distant())?;
             let destination = link.get_destination()?;
-            let id = (link.outbox).add_message(&payload, link.get_timeout_tick(tick))?;
+            let id = (link.outbox).add_message(&payload, tick..link.get_timeout_tick(tick))?;
             recipients.push((destination, id));
             Some(())
         };
@@ -228,6 +233,17 @@ impl Links {
         if !recipients.is_empty() {
             let _ = (self.transmissions).send(Transmission::Message(payload, recipients));
         }
+    }
+
+    /// Returns the peers that need a keepalive after `byte_count` more bytes of datagrams. Near ones
+    /// do too, since their TCP segments share the uplink.
+    fn poll_keepalives(&self, byte_count: usize) -> Vec<Destination> {
+        let mut state = self.state.lock();
+        if !state.keepalives.poll_keepalives(byte_count) {
+            return Vec::new();
+        }
+        let links = (state.links.values()).filter(|link| link.is_announced(state.tick));
+        links.filter_map(Link::get_destination).collect()
     }
 
     /// Handles a `frame` that starts with [`FRAME_MARKER`].
@@ -289,6 +305,7 @@ impl Links {
         let mut guard = self.state.lock();
         let (state, mut frames) = (&mut *guard, Vec::new());
         state.tick += 1;
+        state.keepalives.advance_tick(state.tick);
         let mut near_peers = Vec::new();
         for (key, link) in &mut state.links {
             let round_trip = self.host.get_round_trip(key);
@@ -360,7 +377,7 @@ impl Links {
         link.probe_count += 1;
         let payload: Payload = (PROBE_CHANNEL, Bytes::from_static(&PROBE));
         let destination = link.get_destination()?;
-        let id = (link.outbox).add_probe(payload.clone(), link.get_timeout_tick(*tick));
+        let id = (link.outbox).add_probe(payload.clone(), *tick..link.get_timeout_tick(*tick));
         let transmission = Transmission::Message(payload, vec![(destination, id)]);
         self.transmissions.send(transmission).ok()
     }
@@ -376,8 +393,8 @@ impl Links {
     }
 
     fn handle_datagram(&self, source: SocketAddr, datagram: &mut [u8]) -> Option<()> {
-        let mut state = self.state.lock();
-        let tick = state.tick;
+        let mut guard = self.state.lock();
+        let (tick, state) = (guard.tick, &mut *guard);
         let link = state.links.values_mut().find(|link| {
             (link.session.as_ref()).is_some_and(|session| session.is_recipient_of(datagram))
         })?;
@@ -386,7 +403,11 @@ impl Links {
             Datagram::Acknowledgement { ids } => {
                 for id in ids {
                     (link.outbox).postpone_later_messages(id, link.get_timeout_tick(tick));
-                    link.outbox.record_acknowledgement(id, tick);
+                    if let Some((byte_count, send_tick)) =
+                        link.outbox.record_acknowledgement(id, tick)
+                    {
+                        (state.keepalives).record_acknowledgement(byte_count, send_tick, tick);
+                    }
                 }
             }
             Datagram::Shard {
@@ -404,7 +425,7 @@ impl Links {
                     link.socket_address = Some(source);
                 }
                 let key = link.peer.key.clone();
-                drop(state);
+                drop(guard);
                 if channel != PROBE_CHANNEL {
                     (self.host).deliver_message(&key, channel, shards.decode_message()?.into());
                 }

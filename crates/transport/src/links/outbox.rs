@@ -4,6 +4,7 @@
 //! trips a circuit breaker, and the peer's traffic takes TCP until a probe passes again.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -30,7 +31,8 @@ pub(super) type Payload = (u8, Bytes);
 
 struct PendingMessage {
     payload: Payload,
-    timeout_tick: u64,
+    /// From its sending until its timeout.
+    ticks: Range<u64>,
 }
 
 pub(super) struct Outbox {
@@ -71,25 +73,22 @@ impl Outbox {
     }
 
     /// Returns the id of the probe `payload`, whose acknowledgement admits datagrams.
-    pub fn add_probe(&mut self, payload: Payload, timeout_tick: u64) -> u64 {
-        let probe_id = self.add_pending(payload, timeout_tick);
+    pub fn add_probe(&mut self, payload: Payload, ticks: Range<u64>) -> u64 {
+        let probe_id = self.add_pending(payload, ticks);
         self.breaker = Breaker::Probing { probe_id };
         probe_id
     }
 
     /// Returns the id of `payload`, or `None` if it must take TCP.
-    pub fn add_message(&mut self, payload: &Payload, timeout_tick: u64) -> Option<u64> {
+    pub fn add_message(&mut self, payload: &Payload, ticks: Range<u64>) -> Option<u64> {
         (self.is_passing() && self.pending_bytes + get_window_cost(payload) <= WINDOW_BYTES)
-            .then(|| self.add_pending(payload.clone(), timeout_tick))
+            .then(|| self.add_pending(payload.clone(), ticks))
     }
 
-    fn add_pending(&mut self, payload: Payload, timeout_tick: u64) -> u64 {
+    fn add_pending(&mut self, payload: Payload, ticks: Range<u64>) -> u64 {
         self.next_id += 1;
         self.pending_bytes += get_window_cost(&payload);
-        let message = PendingMessage {
-            payload,
-            timeout_tick,
-        };
+        let message = PendingMessage { payload, ticks };
         self.pending.insert(self.next_id, message);
         self.next_id
     }
@@ -98,24 +97,25 @@ impl Outbox {
     /// queued behind it, and a second copy would lengthen that queue.
     pub fn postpone_later_messages(&mut self, id: u64, timeout_tick: u64) {
         if self.pending.contains_key(&id) {
-            (self.pending.range_mut(id..)).for_each(|(_, later)| later.timeout_tick = timeout_tick);
+            (self.pending.range_mut(id..)).for_each(|(_, later)| later.ticks.end = timeout_tick);
         }
     }
 
-    pub fn record_acknowledgement(&mut self, id: u64, tick: u64) {
-        if let Some(message) = self.pending.remove(&id) {
-            self.pending_bytes -= get_window_cost(&message.payload);
-        }
+    /// Returns the size and the send tick of message `id`, unless it is no longer pending.
+    pub fn record_acknowledgement(&mut self, id: u64, tick: u64) -> Option<(usize, u64)> {
         if self.breaker == (Breaker::Probing { probe_id: id }) {
             self.breaker = Breaker::Passing { start_tick: tick };
         }
+        let message = self.pending.remove(&id)?;
+        self.pending_bytes -= get_window_cost(&message.payload);
+        Some((message.payload.1.len(), message.ticks.start))
     }
 
     /// Removes and returns the messages that are still unacknowledged at their timeout.
     pub fn remove_overdue(&mut self, tick: u64) -> Vec<(u64, Payload)> {
         let overdue = self
             .pending
-            .extract_if(.., |_, message| message.timeout_tick <= tick);
+            .extract_if(.., |_, message| message.ticks.end <= tick);
         let overdue = Vec::from_iter(overdue.map(|(id, message)| (id, message.payload)));
         for (id, payload) in &overdue {
             self.pending_bytes -= get_window_cost(payload);
@@ -156,16 +156,16 @@ mod tests {
         let mut pauses = Vec::new();
         for _ in 0..9 {
             pauses.push(wait_for_probe(&outbox, &mut tick));
-            outbox.add_probe(payload.clone(), tick);
-            assert_eq!(outbox.add_message(&payload, tick), None);
+            outbox.add_probe(payload.clone(), tick..tick);
+            assert_eq!(outbox.add_message(&payload, tick..tick), None);
             assert_eq!(outbox.remove_overdue(tick).len(), 1);
         }
         assert_eq!(pauses, [0, 13, 26, 52, 104, 208, 416, 750, 750]);
         for (working_ticks, expected) in [(10, 750), (751, 13)] {
-            let id = outbox.add_probe(payload.clone(), tick);
+            let id = outbox.add_probe(payload.clone(), tick..tick);
             outbox.record_acknowledgement(id, tick);
             tick += working_ticks;
-            let ids = [(); 2].map(|()| outbox.add_message(&payload, tick).unwrap());
+            let ids = [(); 2].map(|()| outbox.add_message(&payload, tick..tick).unwrap());
             assert_eq!(
                 outbox.remove_overdue(tick),
                 ids.map(|id| (id, payload.clone()))
@@ -178,7 +178,7 @@ mod tests {
     fn message_behind_an_acknowledged_one_gets_a_new_timeout() {
         let (mut outbox, payload) = (Outbox::new(), create_payload(10));
         let [lost_id, acknowledged_id, queued_id] =
-            [(); 3].map(|()| outbox.add_pending(payload.clone(), 9));
+            [(); 3].map(|()| outbox.add_pending(payload.clone(), 0..9));
         outbox.postpone_later_messages(acknowledged_id, 14);
         outbox.record_acknowledgement(acknowledged_id, 5);
         outbox.postpone_later_messages(acknowledged_id, 15);
@@ -189,11 +189,11 @@ mod tests {
     #[test]
     fn full_window_refuses_messages_until_one_is_acknowledged() {
         let (mut outbox, payload) = (Outbox::new(), create_payload(WINDOW_BYTES / 4));
-        let id = outbox.add_probe(payload.clone(), 9);
+        let id = outbox.add_probe(payload.clone(), 0..9);
         outbox.record_acknowledgement(id, 0);
-        let ids = Vec::from_iter(std::iter::from_fn(|| outbox.add_message(&payload, 9)));
+        let ids = Vec::from_iter(std::iter::from_fn(|| outbox.add_message(&payload, 0..9)));
         assert_eq!(ids.len(), 4);
         outbox.record_acknowledgement(ids[2], 0);
-        assert!(outbox.add_message(&payload, 9).is_some());
+        assert!(outbox.add_message(&payload, 0..9).is_some());
     }
 }

@@ -239,6 +239,20 @@ fn datagrams_are_encrypted_and_a_new_session_refuses_those_of_the_old_one() {
 }
 
 #[test]
+fn small_message_overtakes_queued_block_data() {
+    run_pair(async |mut pair| {
+        let messages = [100_000, 100_000, 200].map(|size| Bytes::from(vec![0; size]));
+        for message in &messages {
+            pair.links[0].send_message(&mut vec![get_key(1)], 0, message);
+        }
+        pair.run_seconds(1).await;
+        let mailboxes = pair.sides[0].mailboxes.lock();
+        let sizes = Vec::from_iter(mailboxes[1].messages.iter().map(Bytes::len));
+        assert_eq!(sizes, [200, 100_000, 100_000]);
+    });
+}
+
+#[test]
 fn near_peer_becomes_distant_only_if_its_round_trip_stays_long() {
     run_pair(async |mut pair| {
         let short = Some(Duration::from_millis(1));

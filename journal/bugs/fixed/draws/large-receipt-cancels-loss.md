@@ -31,4 +31,4 @@ once among seven at 5 Mbit/s. Voters of release 0.3.0 drop the announcement. Rec
 **Test.** `large_receipt_keeps_its_draw_on_a_thin_link` counts the streams of each draw.
 `known_issue_large_receipt_keeps_its_draw_at_1_mbit` is expected to fail, and only if a small receipt keeps its draw there.
 
-**Fix.** [No view ends because of its duration](../../../decisions/consensus/view-deadline.md). Every byte now keeps the leader alive. `large_receipt_on_a_thin_link_cancels_no_draw` is the test. [Datagrams at 1 Mbit/s](../../open/datagram-burst-silences-leader.md) remain.
+**Fix.** [No view ends because of its duration](../../../decisions/consensus/view-deadline.md). Every byte now keeps the leader alive. `large_receipt_on_a_thin_link_cancels_no_draw` is the test. [Datagrams at 1 Mbit/s](datagram-burst-silences-leader.md) remain.

@@ -1,0 +1,15 @@
+# On links of 1 Mbit/s, the queues that one large block leaves can cancel a later draw
+
+Status: open. The link has a hundredth of the minimum hardware's bandwidth.
+
+**Symptom.** In the simulation, with four producers at 1 Mbit/s of which one is distant, and flips whose loss emits 240 KB, four runs cancelled 3 losses and 5 wins
+in all. At 2 Mbit/s, six runs cancelled none.
+
+**Cause.** Such a block occupies links for longer than its view, since unacknowledged datagrams are repeated over TCP and lagging voters fetch it as well. Two effects were seen:
+
+- A producer whose uplink still has that queue does not know that its votes are late. It executes and streams a block for a view that the others have already decided to skip.
+- A voter whose downlink still has it sees the next leader as silent.
+
+Neither followed from the outcome of the draw that it cancelled.
+
+**Test.** `known_issue_large_receipt_for_a_distant_producer_cancels_no_draw_at_1_mbit`.
