@@ -1,18 +1,21 @@
 //! Validates a genesis file and creates the block at height 0.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
 use meterchain_crypto::has_valid_keys;
 use meterchain_metering::window::WindowOverflow;
 use meterchain_state::{State, WriteSet};
 use meterchain_types::{
     Block, BlockHeader, BodyCommitments, ContractRecord, ContractVersion, Genesis, GenesisAccount,
-    GenesisContract, Hash, InvalidEpoch, LocalFault, Name, Rules, SeedProof, Signature,
-    SignedHeader, get_block_time_us, state_key,
+    GenesisContract, GenesisItem, Hash, InvalidEpoch, LocalFault, Name, Rules, SeedProof,
+    Signature, SignedHeader, encode, get_block_time_us, state_key,
 };
 use meterchain_vm::limits::{MAX_ROW_KEY_BYTES, MAX_ROW_VALUE_BYTES};
 use meterchain_vm::{ValidationError, validate_module};
 
 use crate::execution::create_account;
-use crate::records::{compute_code_bytes, compute_row_bytes, write_record};
+use crate::records::{compute_code_bytes, compute_row_bytes};
 use crate::{Chain, ChainState, InvalidKeys, RecentHistory, validate_keys};
 
 /// Why a genesis file cannot start a chain.
@@ -66,10 +69,20 @@ impl Chain {
         genesis: &Genesis,
         empty: State,
     ) -> Result<(Block, ChainState), GenesisError> {
-        genesis.create_epoch_config().validate()?;
-        let rules = Rules::resolve(genesis.protocol_version, 0)?;
-        let state = (empty.with_commitment(rules.commitment)?)
-            .apply(create_writes(genesis)?, &self.workers)?;
+        let mut writes = WriteSet::new();
+        let rules = self.visit_genesis_records(genesis, &mut |key, value| {
+            Ok(writes
+                .insert(key, Some(Bytes::copy_from_slice(value)))
+                .is_none())
+        })?;
+        let state = (empty.with_commitment(rules.commitment)?).apply(writes, &self.workers)?;
+        let block = self.create_genesis_block(genesis, state.root());
+        let state = ChainState::restore_genesis(&block, state)?;
+        Ok((block, state))
+    }
+
+    /// Returns the block at height 0, whose state has `state_root`.
+    pub fn create_genesis_block(&self, genesis: &Genesis, state_root: Hash) -> Block {
         let mut seed_proof = SeedProof::ZERO;
         seed_proof.0[..32].copy_from_slice(&self.id.0);
         let header = BlockHeader {
@@ -87,61 +100,96 @@ impl Chain {
             seeds_hash: BlockHeader::extend_seeds_hash(&Hash::ZERO, &seed_proof.seed()),
             fuel_bucket: genesis.parameters.get_bucket_capacity(),
             commitments: BodyCommitments::of_entries(&[]),
-            state_root: state.root(),
+            state_root,
         };
-        let history = RecentHistory::restore(&header, vec![header.seed()], std::iter::empty())?;
-        let header = SignedHeader::new(header, Signature::ZERO);
-        Ok((
-            Block::new(header.clone(), Vec::new()),
-            ChainState::restore(header, state, history)?,
-        ))
+        Block::new(SignedHeader::new(header, Signature::ZERO), Vec::new())
+    }
+
+    /// Validates `genesis`, and passes the entries of its state to `write`, in no particular order.
+    /// `write` returns false for a key that it knows to be repeated. Returns the rules of epoch 0.
+    pub fn visit_genesis_records(
+        &self,
+        genesis: &Genesis,
+        write: &mut RecordWriter<'_>,
+    ) -> Result<&'static Rules, GenesisError> {
+        let epoch = genesis.create_epoch_config();
+        epoch.validate()?;
+        let rules = Rules::resolve(genesis.protocol_version, 0)?;
+        get_block_time_us(genesis.slot).ok_or(GenesisError::InvalidSlot { slot: genesis.slot })?;
+        if let Some(producer) = (epoch.producers.iter()).find(|producer| !has_valid_keys(producer))
+        {
+            return Err(GenesisError::InvalidProducerKey {
+                name: producer.name,
+            });
+        }
+        let operator = (genesis.accounts.iter()).find(|account| account.name == Name::OPERATOR);
+        if operator.is_none_or(|operator| operator.allowance_us != u64::MAX) {
+            return Err(GenesisError::InvalidOperator);
+        }
+        write(state_key::epoch(0), &encode(&epoch))?;
+
+        let (contracts, mut code_hashes) = (&genesis.contracts, BTreeSet::new());
+        for contract in contracts {
+            write_contract(write, contract, genesis.slot, rules, &mut code_hashes)?;
+        }
+        let mut quotas =
+            BTreeMap::from_iter(contracts.iter().map(|contract| (contract.name, None)));
+        let mut usages: Vec<u64> = (contracts
+            .iter()
+            .map(|contract| compute_code_bytes(&contract.code).into()))
+        .collect();
+        genesis.visit_items(|item| match item {
+            GenesisItem::Account(account) => {
+                if let Some(quota) = quotas.get_mut(&account.name) {
+                    *quota = Some(account.storage_quota_bytes);
+                }
+                write_account(write, account, genesis.slot)
+            }
+            GenesisItem::Row(contract_index, index, row) => {
+                let (name, usage_bytes) =
+                    (contracts[contract_index].name, &mut usages[contract_index]);
+                let is_valid = row.key.len() <= MAX_ROW_KEY_BYTES
+                    && row.value.len() <= MAX_ROW_VALUE_BYTES
+                    && write(state_key::row(&name, &row.key), &row.value)?;
+                *usage_bytes = compute_row_bytes(&row.key, row.value.len())
+                    .filter(|_| is_valid)
+                    .and_then(|row_bytes| row_bytes.checked_add(*usage_bytes))
+                    .ok_or(GenesisError::InvalidRow { name, index })?;
+                Ok(())
+            }
+        })?;
+        for (&GenesisContract { name, .. }, usage_bytes) in contracts.iter().zip(usages) {
+            let quota_bytes = quotas[&name].ok_or(GenesisError::MissingOwner { name })?;
+            if usage_bytes > quota_bytes {
+                return Err(GenesisError::QuotaExceeded {
+                    name,
+                    usage_bytes,
+                    quota_bytes,
+                });
+            }
+            write(state_key::storage_usage(&name), &encode(&usage_bytes))?;
+        }
+        Ok(rules)
     }
 }
 
-fn create_writes(genesis: &Genesis) -> Result<WriteSet, GenesisError> {
-    get_block_time_us(genesis.slot).ok_or(GenesisError::InvalidSlot { slot: genesis.slot })?;
-    let epoch = genesis.create_epoch_config();
-    if let Some(producer) = epoch
-        .producers
-        .iter()
-        .find(|producer| !has_valid_keys(producer))
-    {
-        return Err(GenesisError::InvalidProducerKey {
-            name: producer.name,
-        });
+impl ChainState {
+    /// Joins the `block` at height 0 with its `state`.
+    pub fn restore_genesis(block: &Block, state: State) -> Result<Self, LocalFault> {
+        let header = &block.header;
+        let history = RecentHistory::restore(header, vec![header.seed()], std::iter::empty())?;
+        Self::restore(SignedHeader::clone(header), state, history)
     }
-    if find_account(genesis, &Name::OPERATOR)
-        .is_none_or(|operator| operator.allowance_us != u64::MAX)
-    {
-        return Err(GenesisError::InvalidOperator);
-    }
-    let mut writes = WriteSet::new();
-    write_record(&mut writes, state_key::epoch(0), &epoch);
-    for account in &genesis.accounts {
-        write_account(&mut writes, account, genesis.slot)?;
-    }
-    for contract in &genesis.contracts {
-        write_contract(&mut writes, contract, genesis)?;
-    }
-    Ok(writes)
 }
 
-fn find_account<'a>(genesis: &'a Genesis, name: &Name) -> Option<&'a GenesisAccount> {
-    genesis
-        .accounts
-        .iter()
-        .find(|account| account.name == *name)
-}
+type RecordWriter<'a> = dyn FnMut(Bytes, &[u8]) -> Result<bool, LocalFault> + 'a;
 
 fn write_account(
-    writes: &mut WriteSet,
+    write: &mut RecordWriter<'_>,
     source: &GenesisAccount,
     slot: u64,
 ) -> Result<(), GenesisError> {
-    let (name, key) = (source.name, state_key::account(&source.name));
-    if name == Name::SYSTEM || writes.contains_key(&key) {
-        return Err(GenesisError::DuplicateName { name });
-    }
+    let name = source.name;
     validate_keys(&source.keys, source.threshold)
         .map_err(|error| GenesisError::InvalidKeys { name, error })?;
     let mut account = create_account(
@@ -153,68 +201,36 @@ fn write_account(
     )?;
     account.storage_quota_bytes = source.storage_quota_bytes;
     account.can_deploy = source.can_deploy;
-    write_record(writes, key, &account);
+    if name == Name::SYSTEM || !write(state_key::account(&name), &encode(&account))? {
+        return Err(GenesisError::DuplicateName { name });
+    }
     Ok(())
 }
 
+/// Contracts can share a module, so `code_hashes` has those that are written.
 fn write_contract(
-    writes: &mut WriteSet,
+    write: &mut RecordWriter<'_>,
     contract: &GenesisContract,
-    genesis: &Genesis,
+    slot: u64,
+    rules: &'static Rules,
+    code_hashes: &mut BTreeSet<Hash>,
 ) -> Result<(), GenesisError> {
-    let name = contract.name;
-    if writes.contains_key(&state_key::contract(&name)) {
-        return Err(GenesisError::DuplicateName { name });
-    }
-    let quota_bytes = find_account(genesis, &name)
-        .ok_or(GenesisError::MissingOwner { name })?
-        .storage_quota_bytes;
-    let rules = Rules::resolve(genesis.protocol_version, 0)?;
+    let (name, code_hash) = (contract.name, Hash::of_bytes(&contract.code));
     validate_module(rules, &contract.code)
         .map_err(|error| GenesisError::InvalidModule { name, error })?;
-    let code_hash = Hash::of_bytes(&contract.code);
-    let versions = vec![ContractVersion {
-        activation_slot: genesis.slot,
-        code_hash,
-    }];
-    write_record(
-        writes,
-        state_key::contract(&name),
-        &ContractRecord {
-            latest_deployment_slot: 0,
-            versions,
-            ..Default::default()
-        },
-    );
-    writes.insert(
-        state_key::code(&code_hash),
-        Some(contract.code.clone().into()),
-    );
-
-    let mut usage_bytes = compute_code_bytes(&contract.code).into();
-    for (index, row) in contract.rows.iter().enumerate() {
-        let is_new = writes
-            .insert(
-                state_key::row(&name, &row.key),
-                Some(row.value.clone().into()),
-            )
-            .is_none();
-        usage_bytes = compute_row_bytes(&row.key, row.value.len())
-            .filter(|_| {
-                is_new
-                    && row.key.len() <= MAX_ROW_KEY_BYTES
-                    && row.value.len() <= MAX_ROW_VALUE_BYTES
-            })
-            .and_then(|row_bytes| row_bytes.checked_add(usage_bytes))
-            .ok_or(GenesisError::InvalidRow { name, index })?;
+    let record = ContractRecord {
+        latest_deployment_slot: 0,
+        versions: vec![ContractVersion {
+            activation_slot: slot,
+            code_hash,
+        }],
+        ..Default::default()
+    };
+    if !write(state_key::contract(&name), &encode(&record))? {
+        return Err(GenesisError::DuplicateName { name });
     }
-    if usage_bytes > quota_bytes {
-        return Err(GenesisError::QuotaExceeded {
-            name,
-            usage_bytes,
-            quota_bytes,
-        });
+    if code_hashes.insert(code_hash) {
+        write(state_key::code(&code_hash), &contract.code)?;
     }
-    write_record(writes, state_key::storage_usage(&name), &usage_bytes);
     Ok(())
 }

@@ -1,15 +1,15 @@
 //! Typed access to the records in state.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use bytes::Bytes;
-use meterchain_state::{StateReader, WriteSet};
+use meterchain_state::StateReader;
 use meterchain_types::state_key::{
     ACCOUNT_PREFIX, CONTRACT_PREFIX, OWED_CALL_PREFIX, STORAGE_USAGE_PREFIX, with_name_key,
 };
 use meterchain_types::{
     Account, AccountRevision, CallId, ChangeSlots, ContractRecord, ContractVersion, EpochConfig,
     Hash, LocalFault, MissedTurns, Name, OwedCall, OwedCallDigest, TransactionId, UsageWindow,
-    decode, encode, state_key,
+    decode, state_key,
 };
 
 /// What a row counts against the storage quota in addition to its key and value.
@@ -331,10 +331,6 @@ pub(crate) fn decode_record<T: BorshDeserialize>(
             key.escape_ascii()
         ))
     })
-}
-
-pub(crate) fn write_record(writes: &mut WriteSet, key: Bytes, record: &impl BorshSerialize) {
-    writes.insert(key, Some(encode(record).into()));
 }
 
 /// Returns what a row counts against its contract's storage quota.

@@ -243,12 +243,9 @@ fn list_genesis_players(devnet: &Devnet) -> anyhow::Result<Vec<Name>> {
                 .iter()
                 .all(|contract| contract.name != *name)
     };
-    Ok(genesis
-        .accounts
-        .iter()
-        .map(|account| account.name)
-        .filter(is_player)
-        .collect())
+    let mut names = genesis.list_account_names()?;
+    names.retain(is_player);
+    Ok(names)
 }
 
 /// Finds the number of accounts `player0…` by bisection.

@@ -3,15 +3,13 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use meterchain_chain::Chain;
 use meterchain_devnet::{apply_leader_order, create_balance_rows};
-use meterchain_node::NETWORK_KEY_FILE;
-use meterchain_platform::{SystemClock, WallClock, WorkerPool};
+use meterchain_node::{NETWORK_KEY_FILE, store_genesis};
+use meterchain_platform::{SystemClock, WallClock};
 use meterchain_server::{check_key_is_private, load_genesis, write_key_file};
-use meterchain_state::State;
 use meterchain_types::{
-    AccountKey, Genesis, GenesisAccount, GenesisContract, Name, PROTOCOL_VERSION, Parameters,
-    PublicKey, Version, WINDOW_SLOTS, get_slot,
+    AccountKey, Genesis, GenesisAccount, GenesisContract, GenesisItem, Name, PROTOCOL_VERSION,
+    Parameters, PublicKey, Version, WINDOW_SLOTS, get_slot,
 };
 use rayon::prelude::*;
 use serde_json::json;
@@ -23,6 +21,7 @@ use crate::options::{get_majority, parse_assignment};
 use crate::output::Output;
 use crate::parameters::{ParameterOptions, check_usability};
 use crate::public_key::{KeyText, ProducerRecord, check_not_secret, check_point};
+use crate::replay::{ScratchStore, create_chain};
 use crate::time::format_slot_time;
 
 #[derive(clap::Subcommand)]
@@ -79,17 +78,16 @@ impl GenesisCommand {
             Self::Create(options) => options.assemble_genesis()?,
             Self::Check { path } => load_genesis(path)?,
         };
-        check_all_keys(&genesis)?;
+        let account_count = check_all_keys(&genesis)?;
         for contract in &genesis.contracts {
             check_overflow_protection(&contract.code)
                 .with_context(|| format!("contract {}", contract.name))?;
         }
         let chain_id = genesis.compute_chain_id();
-        let state_root = Chain::new(chain_id, WorkerPool::inline())
-            .create_genesis(&genesis, State::empty())?
-            .0
-            .header
-            .state_root;
+        let (chain, scratch) = (create_chain(chain_id)?, ScratchStore::create()?);
+        let state_root = store_genesis(&chain, &genesis, &scratch.store, |_| Ok(()))?
+            .state
+            .root();
         if let Self::Create(options) = &self {
             for contract in &genesis.contracts {
                 check_deployed_module(genesis.protocol_version, &contract.code)
@@ -110,11 +108,7 @@ impl GenesisCommand {
                 write_key_file(&network_key_path, &rand::random())?;
             }
         }
-        let (producer_count, account_count, contract_count) = (
-            genesis.producers.len(),
-            genesis.accounts.len(),
-            genesis.contracts.len(),
-        );
+        let (producer_count, contract_count) = (genesis.producers.len(), genesis.contracts.len());
         let kind = if genesis.is_devnet { "devnet" } else { "chain" };
         output.print_result(
             &json!({ "chain_id": chain_id, "state_root": state_root, "is_devnet": genesis.is_devnet, "producer_count": producer_count, "account_count": account_count, "contract_count": contract_count }),
@@ -124,10 +118,9 @@ impl GenesisCommand {
 }
 
 /// A starting node checks only the producers and the operator, because each key costs a derivation.
-fn check_all_keys(genesis: &Genesis) -> anyhow::Result<()> {
-    if genesis.is_devnet {
-        return Ok(());
-    }
+/// Returns the number of accounts.
+fn check_all_keys(genesis: &Genesis) -> anyhow::Result<usize> {
+    const BATCH_LENGTH: usize = 16_384;
     let operator = genesis
         .accounts
         .iter()
@@ -139,15 +132,35 @@ fn check_all_keys(genesis: &Genesis) -> anyhow::Result<()> {
     let producer_keys = genesis.producers.iter().map(|producer| producer.public_key);
     let known_keys = Vec::from_iter(operator_keys.chain(producer_keys));
     let check_key = |owner: Name, key: &PublicKey| {
+        if genesis.is_devnet {
+            return Ok(());
+        }
         check_key_is_private(owner, key)?;
         (check_not_secret(key, &known_keys).and(check_point(key)))
             .with_context(|| format!("a key of {owner}"))
     };
     (genesis.producers.iter())
         .try_for_each(|producer| check_key(producer.name, &producer.public_key))?;
-    genesis.accounts.par_iter().try_for_each(|account| {
-        (account.keys.iter()).try_for_each(|key| check_key(account.name, &key.public_key))
-    })
+    let check_batch = |batch: &mut Vec<(Name, PublicKey)>| {
+        (batch.par_drain(..)).try_for_each(|(owner, key)| check_key(owner, &key))
+    };
+    let (mut batch, mut account_count) = (Vec::new(), 0);
+    genesis.visit_items(|item| {
+        if let GenesisItem::Account(account) = item {
+            account_count += 1;
+            batch.extend(
+                account
+                    .keys
+                    .iter()
+                    .map(|key| (account.name, key.public_key)),
+            );
+        }
+        match batch.len() {
+            BATCH_LENGTH.. => check_batch(&mut batch),
+            _ => Ok(()),
+        }
+    })?;
+    check_batch(&mut batch).map(|()| account_count)
 }
 
 impl CreateOptions {
@@ -190,6 +203,7 @@ impl CreateOptions {
             parameters: self.parameters.apply_changes(Parameters::default())?,
             accounts: std::iter::once(operator).chain(accounts).collect(),
             contracts: self.create_contracts(&rows)?,
+            source: None,
         })
     }
 

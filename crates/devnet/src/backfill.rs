@@ -74,7 +74,7 @@ impl Devnet {
         let stores = self.open_empty_stores(node_names)?;
         let chain = Chain::new(self.chain_id(), WorkerPool::inline());
         let (block, mut head) = chain.create_genesis(&genesis, State::empty())?;
-        let senders = Vec::from_iter(genesis.accounts.iter().map(|account| account.name));
+        let senders = genesis.list_account_names()?;
         let scratch_directory = tempfile::tempdir_in(self.directory())?;
         let mut histories = Vec::from_iter(stores.iter().map(|stores| stores.history.clone()));
         if backfill.item_count > 0 {

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use meterchain_server::load_genesis;
 use meterchain_types::Hash;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -110,10 +112,10 @@ impl Devnet {
             );
             regions.assign_regions(&mut nodes)?;
         }
-        let devnet = Self {
+        let mut devnet = Self {
             directory,
             manifest: Manifest {
-                chain_id: genesis.compute_chain_id(),
+                chain_id: Hash::ZERO,
                 is_distributed: topology.placement.is_some(),
                 nodes,
                 regions: topology.regions.clone(),
@@ -125,7 +127,14 @@ impl Devnet {
             "{} already holds a devnet",
             devnet.directory.display()
         );
-        replace_file(&devnet.get_genesis_path(), &serde_json::to_vec(&genesis)?)?;
+        let path = devnet.get_genesis_path();
+        let write_genesis = || {
+            let mut writer = BufWriter::new(File::create(&path)?);
+            serde_json::to_writer(&mut writer, &genesis)?;
+            writer.flush()
+        };
+        write_genesis().with_context(|| format!("cannot write {}", path.display()))?;
+        devnet.manifest.chain_id = load_genesis(&path)?.compute_chain_id();
         devnet.create_node_files(topology.worker_threads)?;
         if !devnet.manifest.is_distributed {
             devnet

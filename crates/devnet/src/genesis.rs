@@ -1,5 +1,7 @@
 //! The genesis of a devnet.
 
+use std::cell::RefCell;
+
 use anyhow::ensure;
 use meterchain_abi::Abi;
 use meterchain_crypto::{ProducerKeys, derive_devnet_key};
@@ -8,6 +10,7 @@ use meterchain_types::{
     Rules, Version,
 };
 use rayon::prelude::*;
+use serde::ser::{Error, Serialize, SerializeSeq, Serializer};
 use serde_json::json;
 
 /// The built `arcade` contract.
@@ -20,6 +23,9 @@ pub const DEFAULT_ALLOWANCE_US: u64 = 1_000_000_000_000;
 pub const DEFAULT_BALANCE: u64 = 1_000_000_000_000;
 /// The key of a balance of `u64::MAX` that belongs to no account. Every transfer to it overflows.
 pub const FULL_BALANCE_HOLDER: &str = "overflow.sink";
+
+/// The keys of this many players are derived in parallel.
+const BATCH_LENGTH: usize = 16_384;
 
 /// An account with a derived key and `arcade` coins.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,7 +52,63 @@ pub struct GenesisSettings {
     /// The block budget, in `arcade` transactions per second.
     pub capacity: u64,
     /// The accounts besides `operator` and `arcade`.
-    pub players: Vec<Player>,
+    pub players: Players,
+}
+
+/// The players of a devnet.
+#[derive(Clone, Debug)]
+pub enum Players {
+    /// `player0` and so on, which take no memory.
+    Generated {
+        /// How many there are.
+        count: u32,
+        /// The CPU allowance of each.
+        allowance_us: u64,
+    },
+    /// Those of an account list.
+    Listed(Vec<Player>),
+}
+
+impl Players {
+    fn iter(&self) -> Box<dyn Iterator<Item = Player> + '_> {
+        match *self {
+            Self::Listed(ref players) => Box::new(players.iter().cloned()),
+            Self::Generated {
+                count,
+                allowance_us,
+            } => Box::new((0..count).map(move |index| Player {
+                name: get_player_name(index),
+                allowance_us,
+                used_us: 0,
+                balance: DEFAULT_BALANCE,
+            })),
+        }
+    }
+}
+
+/// A list whose elements are computed while it is serialized, which it can be once.
+pub(crate) struct LazyList<'a, T>(RefCell<Box<dyn Iterator<Item = anyhow::Result<T>> + 'a>>);
+
+impl<'a, T> LazyList<'a, T> {
+    fn new(elements: impl Iterator<Item = anyhow::Result<T>> + 'a) -> Self {
+        Self(RefCell::new(Box::new(elements)))
+    }
+}
+
+impl<'a, T: 'a> Default for LazyList<'a, T> {
+    fn default() -> Self {
+        Self::new(std::iter::empty())
+    }
+}
+
+impl<T: Serialize> Serialize for LazyList<'_, T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut list = serializer.serialize_seq(None)?;
+        for element in &mut *self.0.borrow_mut() {
+            list.serialize_element(&element.map_err(S::Error::custom)?)?;
+        }
+        list.end()
+    }
 }
 
 /// Returns the name of the generated player at `index`.
@@ -87,19 +149,19 @@ pub fn apply_leader_order(
     Ok(())
 }
 
-pub(crate) fn create_genesis(
-    settings: &GenesisSettings,
+pub(crate) fn create_genesis<'a>(
+    settings: &'a GenesisSettings,
     producer_names: &[Name],
-) -> anyhow::Result<Genesis> {
+) -> anyhow::Result<Genesis<LazyList<'a, GenesisAccount>, LazyList<'a, GenesisRow>>> {
     let (arcade, full_balance_holder): (Name, Name) =
         ("arcade".parse()?, FULL_BALANCE_HOLDER.parse()?);
-    for Player { name, .. } in &settings.players {
+    for Player { name, .. } in settings.players.iter() {
         ensure!(
-            ![Name::OPERATOR, Name::SYSTEM, arcade, full_balance_holder].contains(name),
+            ![Name::OPERATOR, Name::SYSTEM, arcade, full_balance_holder].contains(&name),
             "account name {name} is reserved on a devnet"
         );
     }
-    let mut accounts = vec![
+    let first_accounts = [
         create_account(Name::OPERATOR, u64::MAX, 0),
         GenesisAccount {
             storage_quota_bytes: u64::MAX,
@@ -107,12 +169,14 @@ pub(crate) fn create_genesis(
             ..create_account(arcade, DEFAULT_ALLOWANCE_US, 0)
         },
     ];
-    accounts.par_extend(
-        settings
-            .players
-            .par_iter()
-            .map(|player| create_account(player.name, player.allowance_us, player.used_us)),
-    );
+    let mut players = settings.players.iter();
+    let batches = std::iter::from_fn(move || {
+        let batch = Vec::from_iter(players.by_ref().take(BATCH_LENGTH)).into_par_iter();
+        let accounts =
+            batch.map(|player| create_account(player.name, player.allowance_us, player.used_us));
+        Some(Vec::from_par_iter(accounts)).filter(|accounts| !accounts.is_empty())
+    });
+    let accounts = LazyList::new(first_accounts.into_iter().chain(batches.flatten()).map(Ok));
 
     let balances = settings
         .players
@@ -136,8 +200,9 @@ pub(crate) fn create_genesis(
         contracts: vec![GenesisContract {
             name: arcade,
             code: ARCADE_CODE.to_vec(),
-            rows: create_balance_rows(ARCADE_CODE, balances)?,
+            rows: LazyList::new(iter_balance_rows(ARCADE_CODE, balances)?),
         }],
+        source: None,
     })
 }
 
@@ -146,12 +211,19 @@ pub fn create_balance_rows(
     code: &[u8],
     balances: impl IntoIterator<Item = (Name, u64)>,
 ) -> anyhow::Result<Vec<GenesisRow>> {
+    iter_balance_rows(code, balances.into_iter())?.collect()
+}
+
+fn iter_balance_rows<I: Iterator<Item = (Name, u64)>>(
+    code: &[u8],
+    balances: I,
+) -> anyhow::Result<impl Iterator<Item = anyhow::Result<GenesisRow>> + use<I>> {
     let abi = Abi::from_wasm(code)?;
-    let create_row = |(name, balance): (Name, u64)| {
+    let create_row = move |(name, balance): (Name, u64)| {
         let (key, value) = abi.encode_row("balances", &json!(name), &json!(balance))?;
         Ok(GenesisRow { key, value })
     };
-    balances.into_iter().map(create_row).collect()
+    Ok(balances.map(create_row))
 }
 
 fn create_account(name: Name, allowance_us: u64, used_us: u64) -> GenesisAccount {

@@ -23,7 +23,7 @@ pub use backfill::Backfill;
 pub use directory::{Devnet, Placement, Topology};
 pub use genesis::{
     ARCADE_CODE, DEFAULT_ALLOWANCE_US, DEFAULT_BALANCE, DEFAULT_CAPACITY, FULL_BALANCE_HOLDER,
-    GenesisSettings, Player, apply_leader_order, create_balance_rows, get_player_name,
+    GenesisSettings, Player, Players, apply_leader_order, create_balance_rows, get_player_name,
 };
 pub use lifecycle::StartedNodes;
 pub use manifest::{NodeEntry, Role};

@@ -15,6 +15,7 @@ mod config_comments;
 mod evidence;
 mod final_blocks;
 mod forwarding;
+mod genesis;
 mod incarnation;
 mod ledger;
 mod mailbox;
@@ -42,6 +43,7 @@ pub use config::{
     StorageConfig,
 };
 pub use evidence::{Evidence, ReplayOutcome};
+pub use genesis::store_genesis;
 pub use incarnation::NewIncarnation;
 pub use meterchain_api::{SyncPhase, SyncReport};
 pub use metrics::NodeMetrics;

@@ -10,6 +10,7 @@ use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::{FinalBlock, Genesis, Hash, LocalFault, SignedHeader};
 use tracing::{info, warn};
 
+use crate::genesis::store_genesis;
 use crate::sync::FinalBlockApplier;
 
 /// How many final headers stay known, for a consensus engine that asks about them late.
@@ -52,18 +53,15 @@ pub fn recover_final_state(
     resume_installation(history, state_store)?;
     let state = match state_store.load_checkpoint()? {
         Some((header, state)) => restore_checkpoint(history, header, state)?,
-        None => {
-            let (block, state) = chain.create_genesis(genesis, state_store.get_empty_state())?;
+        None => store_genesis(chain, genesis, state_store, |block| {
             if history.get_final_height()?.is_none() {
                 history.append_final(&[FinalBlock {
-                    block,
+                    block: block.clone(),
                     certificate: None,
                 }])?;
             }
-            state_store.finalize(&state.header, &state.state);
-            state_store.checkpoint()?;
-            state
-        }
+            Ok(())
+        })?,
     };
     if let Err(fault) = history.reclaim_disk_space(state.header.height) {
         warn!(%fault, "cannot free disk space by pruning");

@@ -1,11 +1,12 @@
 //! The genesis file and secret key files.
 
-use std::fs::OpenOptions;
-use std::io::Write;
+use std::fs::{File, OpenOptions};
+use std::io::{Read, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
+use encoding_rs_io::DecodeReaderBytesBuilder;
 use hex::FromHex;
 use meterchain_types::Genesis;
 
@@ -17,11 +18,23 @@ pub fn read_text_file(path: &Path) -> std::io::Result<String> {
         .into_owned())
 }
 
-/// Reads a genesis JSON file.
+/// Reads a genesis JSON file in the encodings of [`read_text_file`]. Its accounts and rows stay in the file.
 pub fn load_genesis(path: &Path) -> anyhow::Result<Genesis> {
-    let text =
-        read_text_file(path).with_context(|| format!("cannot read genesis {}", path.display()))?;
-    serde_json::from_str(&text).with_context(|| format!("invalid genesis {}", path.display()))
+    let file_path = path.to_owned();
+    let open_file = move || -> std::io::Result<Box<dyn Read>> {
+        let mut builder = DecodeReaderBytesBuilder::new();
+        Ok(Box::new(
+            builder.strip_bom(true).build(File::open(&file_path)?),
+        ))
+    };
+    Genesis::from_json(open_file).map_err(|error| {
+        let problem = if error.is_io() {
+            "cannot read"
+        } else {
+            "invalid"
+        };
+        anyhow::Error::new(error).context(format!("{problem} genesis {}", path.display()))
+    })
 }
 
 /// Replaces each run of hex digits that could be a secret key, or half of one, by its length.

@@ -68,6 +68,7 @@ pub fn create_genesis(producer_count: usize, player_count: usize) -> Genesis {
         ..create_account("operator")
     };
     Genesis {
+        source: None,
         version: Version,
         protocol_version: PROTOCOL_VERSION,
         is_devnet: true,

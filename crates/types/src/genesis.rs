@@ -1,14 +1,22 @@
 //! The initial state of a chain, stored as JSON.
 
+mod source;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountKey, EpochConfig, Hash, Name, Parameters, Producer, Rules, Version, decimal};
+pub use self::source::GenesisSource;
+use crate::{
+    AccountKey, EpochConfig, Hash, LocalFault, Name, Parameters, Producer, Rules, Version, decimal,
+};
 
-/// The content of a genesis file. It holds no network address.
+const CHAIN_ID_DOMAIN: &str = "meterchain/genesis/v1";
+
+/// The content of a genesis file. It holds no network address. The parameters are the types of its two
+/// kinds of lists, which need not be in memory while a file is read or written.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Genesis {
+pub struct Genesis<Accounts = Vec<GenesisAccount>, Rows: Default = Vec<GenesisRow>> {
     /// The format version.
     pub version: Version<1>,
     /// The protocol version of epoch 0.
@@ -23,16 +31,62 @@ pub struct Genesis {
     /// The parameters of epoch 0.
     pub parameters: Parameters,
     /// The accounts, `operator` among them.
-    pub accounts: Vec<GenesisAccount>,
+    pub accounts: Accounts,
     /// The contracts, active from `slot`.
     #[serde(default)]
-    pub contracts: Vec<GenesisContract>,
+    pub contracts: Vec<GenesisContract<Rows>>,
+    /// The file that holds the accounts and rows. With it, `accounts` has only the operator and
+    /// `contracts` have no rows, so use [`Genesis::visit_items`].
+    #[serde(skip)]
+    #[borsh(skip)]
+    pub source: Option<GenesisSource>,
+}
+
+/// An element of a genesis's lists.
+#[derive(Clone, Copy)]
+pub enum GenesisItem<'a> {
+    /// An account.
+    Account(&'a GenesisAccount),
+    /// A row, with the index of its contract and its own index.
+    Row(usize, usize, &'a GenesisRow),
 }
 
 impl Genesis {
     /// Returns the chain id, which does not depend on the JSON formatting.
     pub fn compute_chain_id(&self) -> Hash {
-        Hash::of_value("meterchain/genesis/v1", self)
+        (self.source.as_ref()).map_or_else(
+            || Hash::of_value(CHAIN_ID_DOMAIN, self),
+            |source| source.chain_id,
+        )
+    }
+
+    /// Calls `visit` with all accounts and then with all rows, in order.
+    pub fn visit_items<E: From<LocalFault>>(
+        &self,
+        mut visit: impl FnMut(GenesisItem<'_>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        if let Some(source) = &self.source {
+            return source.visit_items(visit);
+        }
+        (self.accounts.iter()).try_for_each(|account| visit(GenesisItem::Account(account)))?;
+        for (contract_index, contract) in self.contracts.iter().enumerate() {
+            for (index, row) in contract.rows.iter().enumerate() {
+                visit(GenesisItem::Row(contract_index, index, row))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the names of all accounts, in order.
+    pub fn list_account_names(&self) -> Result<Vec<Name>, LocalFault> {
+        let mut names = Vec::new();
+        self.visit_items(|item| {
+            if let GenesisItem::Account(account) = item {
+                names.push(account.name);
+            }
+            Ok(())
+        })
+        .map(|()| names)
     }
 
     /// Returns the configuration of epoch 0.
@@ -83,7 +137,7 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 /// A contract that is deployed at height 0.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct GenesisContract {
+pub struct GenesisContract<Rows: Default = Vec<GenesisRow>> {
     /// The account that owns the contract.
     pub name: Name,
     /// The WebAssembly module.
@@ -91,7 +145,7 @@ pub struct GenesisContract {
     pub code: Vec<u8>,
     /// The initial rows.
     #[serde(default)]
-    pub rows: Vec<GenesisRow>,
+    pub rows: Rows,
 }
 
 /// A contract row, with its key as the contract sees it.

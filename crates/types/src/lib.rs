@@ -59,7 +59,9 @@ pub use epoch::{
     MissedTurns, Parameters, Producer, compute_epoch_base,
 };
 pub use fault::LocalFault;
-pub use genesis::{Genesis, GenesisAccount, GenesisContract, GenesisRow};
+pub use genesis::{
+    Genesis, GenesisAccount, GenesisContract, GenesisItem, GenesisRow, GenesisSource,
+};
 pub use hash::Hash;
 pub use incarnation::{Incarnation, Lineage, Recovery};
 pub use keys::{PublicKey, SeedKey, SeedProof, Signature};

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use clap::value_parser;
 use meterchain_devnet::{
-    DEFAULT_ALLOWANCE_US, DEFAULT_BALANCE, DEFAULT_CAPACITY, Devnet, GenesisSettings, Placement,
-    Player, RegionLayout, Role, Topology, get_player_name,
+    DEFAULT_ALLOWANCE_US, DEFAULT_CAPACITY, Devnet, GenesisSettings, Placement, Player, Players,
+    RegionLayout, Role, Topology,
 };
 use meterchain_platform::{SystemClock, WallClock};
 use meterchain_types::{Name, PROTOCOL_VERSION, get_slot};
@@ -115,31 +115,26 @@ impl CreationOptions {
         Ok(devnet)
     }
 
-    fn list_players(&self) -> anyhow::Result<Vec<Player>> {
+    fn list_players(&self) -> anyhow::Result<Players> {
         let Some(path) = &self.accounts_file else {
-            let allowance_us = self.allowance_us.unwrap_or(DEFAULT_ALLOWANCE_US);
-            let create_player = |index| Player {
-                name: get_player_name(index),
-                allowance_us,
-                used_us: 0,
-                balance: DEFAULT_BALANCE,
-            };
-            return Ok((0..self.accounts.unwrap_or(60_000))
-                .map(create_player)
-                .collect());
+            return Ok(Players::Generated {
+                count: self.accounts.unwrap_or(60_000),
+                allowance_us: self.allowance_us.unwrap_or(DEFAULT_ALLOWANCE_US),
+            });
         };
         if self.accounts.is_some() || self.allowance_us.is_some() {
             tracing::warn!("--accounts and --allowance-us have no effect with --accounts-file");
         }
         let rows = AccountFile::read_valid_rows(path, &[Column::Balance])?;
-        Ok(rows
-            .into_iter()
-            .map(|row| Player {
-                name: row.name,
-                allowance_us: row.allowance_us,
-                used_us: row.used_us,
-                balance: row.balance,
-            })
-            .collect())
+        Ok(Players::Listed(
+            rows.into_iter()
+                .map(|row| Player {
+                    name: row.name,
+                    allowance_us: row.allowance_us,
+                    used_us: row.used_us,
+                    balance: row.balance,
+                })
+                .collect(),
+        ))
     }
 }

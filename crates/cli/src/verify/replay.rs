@@ -71,7 +71,7 @@ pub async fn replay_chain(
     };
     let head = match snapshot_state {
         Some(state) => state,
-        None => chain.create_genesis(&genesis, store.get_empty_state())?.1,
+        None => meterchain_node::store_genesis(&chain, &genesis, &store, |_| Ok(()))?,
     };
     drop(genesis);
     let start_height = head.header.height;

@@ -2,7 +2,8 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use meterchain_state::{Lease, State, StateBuilder, Summary};
+use bytes::Bytes;
+use meterchain_state::{Lease, Record, State, StateBuilder, Summary};
 use meterchain_types::{Commitment, Hash, LocalFault, SignedHeader};
 
 use super::{StateStore, open_active_state, record::StateRecord, sorter::RecordSorter};
@@ -36,16 +37,19 @@ impl StateStore {
         }
         let lease = Arc::new(self.0.pager.create_lease(stored.log.get_head_segments()));
         stored.import = Arc::downgrade(&lease);
-        let run_bytes = 2 * self.0.config.segment_bytes as usize;
         Ok(StateImport {
             store: self.clone(),
             builder: StateBuilder::new(self.0.pager.clone(), commitment),
             commitment,
             sorter: (commitment == Commitment::Hashed)
-                .then(|| RecordSorter::create(&*self.0.files, run_bytes))
+                .then(|| self.create_sorter())
                 .transpose()?,
             lease,
         })
+    }
+
+    fn create_sorter(&self) -> Result<RecordSorter, LocalFault> {
+        RecordSorter::create(&*self.0.files, 2 * self.0.config.segment_bytes as usize)
     }
 
     /// Returns the header of the import that is complete but not active, if there is one.
@@ -85,6 +89,36 @@ impl StateImport {
             sorter.add_records(records)?;
         }
         self.append_to_tree(self.commitment, records)
+    }
+
+    /// Fills an empty import of [`Commitment::Ordered`] with the entries that `generate` passes to its
+    /// argument, in any order and in bounded memory. If a key is repeated, it stops and returns that key.
+    pub fn add_unsorted_entries<E: From<LocalFault>>(
+        &mut self,
+        generate: impl FnOnce(&mut dyn FnMut(&[u8], &[u8]) -> Result<(), LocalFault>) -> Result<(), E>,
+    ) -> Result<Option<Bytes>, E> {
+        let mut sorter = self.store.create_sorter()?;
+        let mut record = Vec::new();
+        generate(&mut |key, value| {
+            record.clear();
+            Record::write(key, value, &mut record)?;
+            sorter.add_records(&record)
+        })?;
+        let (mut last_key, mut repeated_key) = (None::<Vec<u8>>, None);
+        sorter.merge_runs(PART_BYTES, |records| {
+            let mut previous = last_key.as_deref();
+            for Record { key, .. } in Record::iter(records) {
+                if previous.replace(key) == Some(key) {
+                    repeated_key.get_or_insert_with(|| Bytes::copy_from_slice(key));
+                }
+            }
+            last_key = previous.map(<[u8]>::to_vec);
+            match repeated_key {
+                None => self.add_records(records),
+                Some(_) => Ok(()),
+            }
+        })?;
+        Ok(repeated_key)
     }
 
     /// Returns the root and the size of the records so far.
