@@ -2,17 +2,10 @@
 
 use std::sync::{Arc, OnceLock};
 
-use meterchain_platform::WorkerPool;
 use meterchain_types::LocalFault;
 use parking_lot::Mutex;
 
 use crate::Record;
-
-/// A shorter run is sorted sooner than a worker wakes up.
-const MIN_RUN_LENGTH: usize = 512;
-
-/// A key, and its value or `None` for a removal.
-type Write<'a> = (&'a [u8], Option<&'a [u8]>);
 
 /// Writes in key order. Each is a byte, 1 for a value or 0 for a removal, followed by a record.
 pub struct ChangeSet {
@@ -36,50 +29,21 @@ impl<'a> Change<'a> {
     }
 }
 
-fn encode_writes(writes: &[Write<'_>]) -> Result<Vec<u8>, LocalFault> {
-    let lengths =
-        (writes.iter()).map(|(key, value)| Record::compute_length(key, value.unwrap_or_default()));
-    let mut encoded = Vec::with_capacity(lengths.fold(writes.len(), usize::saturating_add));
-    for (key, value) in writes {
-        encoded.push(value.is_some().into());
-        Record::write(key, value.unwrap_or_default(), &mut encoded)?;
-    }
-    Ok(encoded)
-}
-
 impl ChangeSet {
     /// Sorts and encodes `writes`, whose keys must be distinct.
-    pub(crate) fn from_writes(
-        mut writes: Vec<Write<'_>>,
-        workers: &WorkerPool,
+    pub(crate) fn from_writes<'a>(
+        writes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>,
     ) -> Result<Self, LocalFault> {
-        let run_count = (writes.len() / MIN_RUN_LENGTH).clamp(1, workers.thread_count());
-        let run_length = writes.len().div_ceil(run_count).max(1);
-        let runs = workers.map(writes.chunks_mut(run_length), |run| {
-            run.sort_unstable_by_key(|(key, _)| *key);
-            &*run
-        });
-        let [first_run, _, ..] = runs[..] else {
-            return encode_writes(&writes).map(Self::from_bytes);
-        };
-        // Each task merges one range of keys from all runs. The first run's quantiles divide them.
-        let bounds = first_run.iter().step_by(run_length.div_ceil(run_count));
-        let bounds = Vec::from_iter(bounds.skip(1).map(|(key, _)| *key));
-        let parts = workers.map(0..=bounds.len(), |index| {
-            let mut part = Vec::new();
-            for run in &runs {
-                let find_bound = |bound: &&[u8]| run.partition_point(|(key, _)| key < bound);
-                let start = (index.checked_sub(1)).map_or(0, |index| find_bound(&bounds[index]));
-                part.extend_from_slice(
-                    &run[start..bounds.get(index).map_or(run.len(), find_bound)],
-                );
-            }
-            // This sort merges the sorted pieces.
-            part.sort_by_key(|(key, _)| *key);
-            encode_writes(&part)
-        });
-        let parts: Vec<_> = parts.into_iter().collect::<Result<_, _>>()?;
-        Ok(Self::from_bytes(parts.concat()))
+        let mut writes = Vec::from_iter(writes);
+        writes.sort_unstable_by_key(|(key, _)| *key);
+        let lengths = (writes.iter())
+            .map(|(key, value)| Record::compute_length(key, value.unwrap_or_default()));
+        let mut encoded = Vec::with_capacity(lengths.fold(writes.len(), usize::saturating_add));
+        for (key, value) in writes {
+            encoded.push(value.is_some().into());
+            Record::write(key, value.unwrap_or_default(), &mut encoded)?;
+        }
+        Ok(Self::from_bytes(encoded))
     }
 
     /// The inverse of [`Self::as_bytes`].

@@ -291,7 +291,7 @@ impl State {
         writes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>,
         workers: &WorkerPool,
     ) -> Result<Self, LocalFault> {
-        let changes = ChangeSet::from_writes(Vec::from_iter(writes), workers)?;
+        let changes = ChangeSet::from_writes(writes)?;
         let adopted = self.adopt_stored_pages();
         let previous_bytes = adopted.get_memory_bytes();
         let update_ordered_tree = || adopted.update_ordered_tree(&changes, workers);
