@@ -3,7 +3,7 @@
 ## Problem
 
 At 250,000 transactions a second, no serial stage may take much more than 2 µs for each. With 14 workers, a root for 12,500 `arcade` transactions took 28 ms, or 2.2 µs
-each. The profile showed that over half of that was not hashing: the thread that held a replaced state last freed its nodes, with a cache miss for each.
+each. Over half of that was not hashing: the thread that held a replaced state last freed its nodes, with a cache miss for each.
 In a node that is the thread that is about to seal, or the committer.
 
 ## Changes
