@@ -70,6 +70,11 @@ pub trait Application: Clone + Send + Sync + 'static {
         None
     }
 
+    /// Returns a number that changes with each step of this node's block, and throughout a long run.
+    fn get_build_step(&self) -> Option<u64> {
+        None
+    }
+
     /// Reports progress.
     fn report(&self, event: Event);
 }

@@ -13,16 +13,13 @@ use commonware_cryptography::sha256::Digest;
 use meterchain_types::Hash;
 use tokio::sync::oneshot;
 
-use crate::control::ControlSender;
-use crate::turns::{TurnMonitor, Turns, send_beacons};
+use crate::turns::{TurnMonitor, Turns};
 use crate::{Application, RuntimeContext, ViewContext};
 
 pub(crate) struct EngineAutomaton<E, A> {
     context: Arc<E>,
     application: A,
     turns: Turns,
-    /// Present while a voter may run release 0.4.0.
-    beacons: Option<ControlSender>,
     /// The highest view for which this producer may have built a block, in any process.
     last_built_view: Arc<AtomicU64>,
 }
@@ -33,25 +30,17 @@ impl<E, A: Clone> Clone for EngineAutomaton<E, A> {
             context: self.context.clone(),
             application: self.application.clone(),
             turns: self.turns.clone(),
-            beacons: self.beacons.clone(),
             last_built_view: self.last_built_view.clone(),
         }
     }
 }
 
 impl<E: RuntimeContext, A: Application> EngineAutomaton<E, A> {
-    pub fn new(
-        context: E,
-        application: A,
-        turns: Turns,
-        beacons: Option<ControlSender>,
-        last_built_view: u64,
-    ) -> Self {
+    pub fn new(context: E, application: A, turns: Turns, last_built_view: u64) -> Self {
         Self {
             context: Arc::new(context),
             application,
             turns,
-            beacons,
             last_built_view: Arc::new(last_built_view.into()),
         }
     }
@@ -110,11 +99,6 @@ impl<E: RuntimeContext, A: Application> Automaton for EngineAutomaton<E, A> {
         {
             turns.update(|monitor, _| monitor.record_verdict(view, false));
             return oneshot::channel().1;
-        }
-        if let Some(control) = self.beacons.clone() {
-            let turns = turns.clone();
-            (self.context.child("beacons"))
-                .spawn(move |clock| send_beacons(clock, turns, control, view));
         }
         let block_id = self.application.propose(context);
         self.spawn_request(async move {

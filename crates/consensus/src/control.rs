@@ -20,7 +20,7 @@ use crate::gate::state::SharedGate;
 use crate::mesh::{ChannelSender, MeshReceiver};
 use crate::status::HEARTBEAT_MS;
 pub use crate::turns::Availability;
-use crate::turns::{Turns, send_statuses};
+use crate::turns::{TurnMonitor, Turns, send_statuses};
 use crate::{Application, ConsensusStatus, Event};
 
 /// A message on the control channel.
@@ -65,11 +65,11 @@ pub enum Body {
         /// The sender's uncorrected time of day.
         wall_time_us: u64,
     },
-    /// Shows a voter of release 0.4.0 that the leader is building its block. Later releases ignore it.
+    /// Shows at each tick that the leader is alive, so that its failure is noticed sooner.
     Beacon {
         /// The view that the sender leads.
         view: u64,
-        /// The time since its turn began.
+        /// The time since its turn began, which only release 0.4.0 reads.
         elapsed_ms: u32,
     },
     /// Accompanies each heartbeat while the sender polls, catches up or has stopped applying blocks.
@@ -81,6 +81,11 @@ pub enum Body {
     /// Declines a turn before it begins.
     Decline {
         /// The view that the sender leads.
+        view: u64,
+    },
+    /// Tells a leader that the sender will skip its turn.
+    SkipNotice {
+        /// The view that the recipient leads.
         view: u64,
     },
 }
@@ -164,7 +169,9 @@ impl<A: Application> ControlActor<A> {
             self.sender.clone(),
             self.application.clone(),
         );
-        (context.child("statuses")).spawn(|clock| send_statuses(clock, turns, sender, application));
+        let participants = self.participants.clone();
+        (context.child("statuses"))
+            .spawn(|clock| send_statuses(clock, turns, sender, participants, application));
         let interval = Duration::from_millis(HEARTBEAT_MS);
         let read_clock_us = || read_monotonic_us(&context);
         let mut timer = Box::pin(context.sleep(interval));
@@ -209,9 +216,9 @@ impl<A: Application> ControlActor<A> {
                 if epoch >= self.sender.epoch {
                     self.status.record_heartbeat(&key);
                 }
-                if let Some(index) = self.participants.position(&key) {
-                    (self.turns).update(|monitor, _| monitor.liveness.record_heartbeat(index));
-                }
+                self.update_monitor(&key, |monitor, index| {
+                    monitor.liveness.record_heartbeat(index)
+                });
             }
             Body::ClockRequest { request_time_us } => {
                 let wall_time_us = self.clocks.wall.now_us();
@@ -236,19 +243,21 @@ impl<A: Application> ControlActor<A> {
                     true => availability,
                     false => Availability::NotVoting,
                 };
-                if let Some(index) = self.participants.position(&key) {
-                    (self.turns).update(|monitor, _| {
-                        monitor.liveness.record_availability(index, availability)
-                    });
-                }
+                self.update_monitor(&key, |monitor, index| {
+                    monitor.liveness.record_availability(index, availability)
+                });
             }
-            Body::Beacon { .. } | Body::Reserved(_) => {}
+            Body::Reserved(_) => {}
             _ if epoch != self.sender.epoch => {}
-            Body::Decline { view } => {
-                if let Some(index) = self.participants.position(&key) {
-                    (self.turns).update(|monitor, _| monitor.record_decline(index, view));
-                }
+            Body::Beacon { view, .. } => {
+                self.update_monitor(&key, |monitor, index| monitor.record_beacon(index, view))
             }
+            Body::Decline { view } => {
+                self.update_monitor(&key, |monitor, index| monitor.record_decline(index, view))
+            }
+            Body::SkipNotice { view } => self.update_monitor(&key, |monitor, index| {
+                monitor.record_skip_notice(index, view)
+            }),
             Body::PollRequest { nonce } => {
                 emit_event(NodeEvent::PollRequestReceived);
                 self.status.record_peer_start();
@@ -265,6 +274,13 @@ impl<A: Application> ControlActor<A> {
                     .poll_inputs
                     .try_send((key, PollInput::DiskLost { nonce }));
             }
+        }
+    }
+
+    /// Calls `update` with the index of the producer `key`.
+    fn update_monitor(&self, key: &PublicKey, update: impl FnOnce(&mut TurnMonitor, usize)) {
+        if let Some(index) = self.participants.position(key) {
+            self.turns.update(|monitor, _| update(monitor, index));
         }
     }
 

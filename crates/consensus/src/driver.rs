@@ -39,8 +39,6 @@ use crate::{
 
 /// The engine's timeouts, which [`Turns`] replaces.
 const ENGINE_TIMEOUT: Duration = Duration::from_hours(24 * 365);
-/// The last protocol version that a producer of release 0.4.0 can vote in.
-const LAST_BEACON_PROTOCOL_VERSION: u32 = 4;
 
 pub(crate) struct Driver<A> {
     pub config: ConsensusConfig,
@@ -306,8 +304,6 @@ impl<A: Application> Driver<A> {
             context.child("automaton"),
             self.application.clone(),
             turns.clone(),
-            (start.config.protocol_version <= LAST_BEACON_PROTOCOL_VERSION)
-                .then(|| control.clone()),
             observe_through,
         );
         let reporter = EngineReporter {

@@ -24,7 +24,7 @@ use tokio::sync::Notify;
 pub(crate) use self::deadline::TurnMonitor;
 pub use self::liveness::Availability;
 pub use self::reputation::{ProducerReport, SkipReason};
-pub(crate) use self::signals::{retransmit_votes, send_beacons, send_statuses};
+pub(crate) use self::signals::{retransmit_votes, send_statuses};
 use crate::layered_context::ContextLayer;
 
 /// The monitor of the current epoch, with the clock on which it measures. Clones share it.

@@ -43,8 +43,8 @@ impl Schedule {
     /// otherwise wait for a second one.
     pub fn new(parent_slot: u64, now: Now) -> Self {
         let slot = parent_slot.max(get_slot(now.wall_us)) + 1;
-        let is_filling = slot > parent_slot + 1
-            && get_time_until_slot(slot, now.wall_us) > MAX_LATE_BUILD_TIME + MIN_BUILD_TIME;
+        let is_filling =
+            slot > parent_slot + 1 && get_time_until_slot(slot, now.wall_us) > 2 * MIN_BUILD_TIME;
         Self::for_slot(slot - u64::from(is_filling), now)
     }
 

@@ -165,6 +165,10 @@ impl Application for LedgerMailbox {
         self.disk_operations.get_progress()
     }
 
+    fn get_build_step(&self) -> Option<u64> {
+        Some(self.views.count_build_steps())
+    }
+
     fn report(&self, event: Event) {
         // The message goes first, so that the ledger finds the reason for a cancellation.
         self.send(LedgerMessage::Consensus(event.clone()));

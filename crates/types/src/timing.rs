@@ -75,12 +75,21 @@ pub const MAX_CLOCK_WAIT: Duration = scale_slot(2_000);
 /// A leader that has not begun its block after this long is skipped. A slow network adds to it.
 pub const BUILD_START_TIMEOUT: Duration = scale_slot(700);
 
-/// The time between a producer's status messages, and the unit in which it counts timeouts.
+/// The unit in which a producer counts timeouts, and the time between a leader's beacons.
+pub const TICK: Duration = scale_slot(40);
+/// The time between a producer's status messages.
 pub const STATUS_INTERVAL: Duration = scale_slot(200);
-/// A producer is silent once no byte of it has arrived for this long.
-pub const SILENCE_TIMEOUT: Duration = scale_slot(1_000);
 /// A producer's process or link may pause for this long without appearing silent.
 pub const MAX_PRODUCER_PAUSE: Duration = scale_slot(600);
+
+/// Returns the time without a byte after which a producer is silent, if it sends at `interval`. Its
+/// pause can start just before a message is due, and a tick can follow the last byte at once.
+pub const fn get_silence_timeout(interval: Duration) -> Duration {
+    MAX_PRODUCER_PAUSE
+        .saturating_add(interval)
+        .saturating_add(TICK)
+}
+
 /// A producer declines its turns while one disk operation has lasted for this long.
 pub const DISK_TIMEOUT: Duration = scale_slot(2_000);
 /// A producer repeats its votes at this interval while a view lasts longer than that.
@@ -137,14 +146,14 @@ const _: () = {
     assert!(is_sum_within(&[MAX_PRODUCER_PAUSE], BUILD_START_TIMEOUT));
     // The next leader still fills the slot of one that has not begun.
     assert!(is_sum_within(&[BUILD_START_TIMEOUT, MIN_BUILD_TIME], SLOT));
-    // A pause can start just before a status is due, and a tick can follow the last byte at once.
-    assert!(is_sum_within(
-        &[MAX_PRODUCER_PAUSE, STATUS_INTERVAL, STATUS_INTERVAL],
-        SILENCE_TIMEOUT
-    ));
     // A leader that stops at its seal leaves at most three slots between two blocks.
     assert!(is_sum_within(
-        &[SLOT, SILENCE_TIMEOUT, MAX_LATE_BUILD_TIME, STORE_TIME],
+        &[
+            SLOT,
+            get_silence_timeout(STATUS_INTERVAL),
+            MAX_LATE_BUILD_TIME,
+            STORE_TIME
+        ],
         scale_slot(3_000)
     ));
     // One whose disk hangs at its seal leaves at most five.

@@ -1,14 +1,18 @@
-# A leader with a thin uplink delays the chain whenever it is retried
+# The first loaded turn of a leader with a thin uplink delays the chain
 
-Status: open.
+Status: open. The assertion contradicts the promise on draws.
 
-**Symptom.** In the simulation, two of seven producers at 400 kbit/s and 40 transfers a second left 1.5, 1.1 and 3.0 s between blocks in
-their first turns and in a retry. With the beacons of release 0.4.0, the p99 of that run was below 750 ms.
+**Symptom.** In the simulation, two of seven producers at 400 kbit/s and 40 transfers a second leave 1.5 and 1.1 s between blocks in their
+first loaded turns. The p99 of the 45 s run is 1.7 to 1.9 s, and was below 750 ms with release 0.4.0. Later turns no longer cost anything.
 
-**Cause.** A regression of [the silence rule](../../decisions/consensus/view-deadline.md), which stays because cancelled losses were worse.
-Such a producer votes and announces its block in time, so only a late turn exposes it, and that turn now runs to its end.
-The smallest limit of a link, 16 KiB, is too large for this scaled-down one.
+**Cause.** That release gave the view up 120 ms after the block was due. One block of this load needs about 0.65 s on the link, and any turn that is
+0.7 s late holds up more than 1% of the run's transfers. So the assertion needs that view to be given up or never begun.
 
-**Attempts.** The backoff grows with the turn's delay, and up to 32 rotations instead of 8. That makes retries rarer, not cheaper.
+- To the voters, the turn looks like `large_receipt_on_a_thin_link_cancels_no_draw`: a leader whose bytes keep arriving after its block is due.
+  Giving it up there cancels a loss.
+- Nothing shows the thin link before. The fault begins 3 s earlier, in which the producer sends only votes and statuses, and those are in time
+  or nearly so. In one run they happened to be late enough, and the p99 was 508 ms.
 
-**Test.** `known_issue_two_thin_uplinks_of_seven_keep_the_99th_percentile_within_750_ms` is expected to fail.
+**Attempts.** A leader could prove its uplink with padding before each turn, which would double the traffic of every healthy one. Not built.
+
+**Tests.** `known_issue_two_thin_uplinks_of_seven_keep_the_99th_percentile_within_750_ms` is expected to fail. The test beside it starts two rotations later.

@@ -4,14 +4,14 @@
 //! takes to build, send and replay. Short of [`VIEW_TIMEOUT`], no reason to end a view therefore
 //! depends on that time. [`TurnMonitor::find_expiry`] lists them all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use meterchain_crypto::get_quorum;
 use meterchain_types::timing::{
     BUILD_START_TIMEOUT, COSTLY_VIEW_DURATION, LATE_VOTE_DELAY, LOCAL_LATE_VOTE_DELAY, SLOT,
-    STATUS_INTERVAL, VIEW_TIMEOUT,
+    STATUS_INTERVAL, TICK, VIEW_TIMEOUT,
 };
 use meterchain_types::{EpochConfig, LeaderSchedule, MissedTurns, Name, Producer};
 
@@ -20,6 +20,8 @@ use super::reputation::{MissingVote, ProducerReport, Reputation, SkipReason};
 
 /// Messages are kept for this many views on either side of the current one.
 const VIEW_WINDOW: u64 = 16;
+/// A leader is told this many views ahead that it will be skipped. Its draft begins one view ahead.
+const SKIP_NOTICE_VIEW_COUNT: u64 = 3;
 
 /// What is known about one view. Producers are named by their index in the epoch.
 #[derive(Default)]
@@ -30,10 +32,14 @@ struct ViewRecord {
     notarize_times: BTreeMap<usize, SystemTime>,
     notarization_time: Option<SystemTime>,
     are_votes_rated: bool,
+    /// The producers that have told this one, the leader, that they will skip the view.
+    skipping_voters: BTreeSet<usize>,
     has_proposal: bool,
     has_block: bool,
     /// Whether the leader has announced its block, which it does before it executes anything.
     has_build: bool,
+    /// Whether the leader has begun to send a beacon at each tick.
+    has_beacon: bool,
     /// Whether this producer makes no block for the view, or has refused the leader's.
     is_refused: bool,
     /// Whether the block is this producer's own, and too small.
@@ -143,6 +149,10 @@ impl TurnMonitor {
         // Otherwise no nullification can form, or the block itself fills this producer's link.
         let is_silence_decisive = can_blame_peers && self.is_quorum_reachable();
         let is_silent = |index| is_silence_decisive && self.liveness.is_silent(index);
+        let is_leader_silent = is_silent(turn.leader)
+            || is_silence_decisive
+                && record.has_beacon
+                && self.liveness.is_silent_at(turn.leader, TICK);
         let start_timeout =
             BUILD_START_TIMEOUT + self.quorum_round_trip + (usual_duration - SLOT) / 2;
         let may_have_started =
@@ -162,7 +172,7 @@ impl TurnMonitor {
                 || is_stalled(index)
                 || is_abstaining(index) && !record.nullify_times.is_empty()
         });
-        if is_awaiting_leader && (is_silent(turn.leader) || is_start_overdue) {
+        if is_awaiting_leader && (is_leader_silent || is_start_overdue) {
             Some(match turn.age.is_zero() {
                 true => SkipReason::Unreachable,
                 false => SkipReason::Silent,
@@ -182,10 +192,11 @@ impl TurnMonitor {
         }
     }
 
+    /// It applies the leader's timeout, so that a fault of this producer's link ends no view.
     fn is_quorum_reachable(&self) -> bool {
         let indexes = 0..self.producer_count;
         indexes
-            .filter(|index| self.liveness.is_silent(*index))
+            .filter(|index| self.liveness.is_silent_at(*index, TICK))
             .count()
             <= self.fault_bound
     }
@@ -206,19 +217,31 @@ impl TurnMonitor {
         true
     }
 
-    /// Counts one [`STATUS_INTERVAL`].
+    /// Counts one [`TICK`].
     pub fn advance_tick(&mut self) {
         self.liveness.advance_tick();
         let is_quorum_reachable = self.is_quorum_reachable();
         if let Some(turn) = &mut self.turn {
             turn.has_lost_quorum |= !is_quorum_reachable;
-            turn.age += STATUS_INTERVAL;
+            turn.age += TICK;
         }
     }
 
     /// Returns the current view and its age.
     pub fn get_view(&self) -> Option<(u64, Duration)> {
         self.turn.as_ref().map(|turn| (turn.view, turn.age))
+    }
+
+    /// Like [`Self::get_view`], if this producer leads that view and has not given it up.
+    pub fn get_own_view(&self) -> Option<(u64, Duration)> {
+        let turn = self.turn.as_ref()?;
+        (turn.leader == self.liveness.own_index && turn.expiry.is_none())
+            .then_some((turn.view, turn.age))
+    }
+
+    /// Returns whether this producer has yet to seal the block of the current view.
+    pub fn is_building(&self) -> bool {
+        (self.get_own_view()).is_some_and(|(view, _)| !self.views[&view].has_proposal)
     }
 
     /// Ends every view up to `view` at once, whoever leads it.
@@ -304,19 +327,35 @@ impl TurnMonitor {
         (self.turn.as_ref()).is_some_and(|turn| turn.view == view && turn.skip_reason.is_some())
     }
 
-    /// Declines this producer's next turn if its last one failed, and returns that view. Its peers
-    /// may not know of the failure, and would learn of the decline a round trip later from its vote.
+    /// Returns the next views that this producer will skip although their leaders, which it also
+    /// returns, have not declined them.
+    pub fn list_skip_notices(&self) -> Vec<(u64, usize)> {
+        let views =
+            (self.turn.iter()).flat_map(|turn| turn.view + 1..=turn.view + SKIP_NOTICE_VIEW_COUNT);
+        views
+            .filter(|view| self.views.get(view).is_none_or(|record| !record.is_refused))
+            .filter(|view| self.predict_skip_reason(*view).is_some())
+            .map(|view| (view, self.get_leader(view)))
+            .collect()
+    }
+
+    /// Records that the producer `index` will skip `view`.
+    pub fn record_skip_notice(&mut self, index: usize, view: u64) {
+        self.update_record(view, |record| record.skipping_voters.extend([index]));
+    }
+
+    /// Declines this producer's next turn if its last one failed or more than `f` voters will skip it,
+    /// and returns that view. It then makes no draft in vain, and the other voters need not wait a
+    /// round of votes to learn of the skip.
     pub fn decline_next_turn(&mut self) -> Option<u64> {
         let own_index = self.liveness.own_index;
         let current_view = self.turn.as_ref()?.view;
         let view = (current_view + 1..=current_view + VIEW_WINDOW)
             .find(|view| self.get_leader(*view) == own_index)?;
-        let is_reachable = |index| !self.liveness.is_silent(index);
-        let reason = (self.reputation).find_skip_reason(own_index, view, is_reachable);
-        (reason == Some(SkipReason::FailedTurns)
-            && !self.is_rotation_lost()
-            && self.views.get(&view).is_none_or(|record| !record.has_build))
-        .then(|| {
+        let record = self.views.get(&view);
+        let is_skipped = self.predict_skip_reason(view) == Some(SkipReason::FailedTurns)
+            || record.is_some_and(|record| record.skipping_voters.len() > self.fault_bound);
+        (is_skipped && record.is_none_or(|record| !record.has_build)).then(|| {
             self.record_decline(own_index, view);
             view
         })
@@ -326,6 +365,13 @@ impl TurnMonitor {
     pub fn record_decline(&mut self, index: usize, view: u64) {
         if self.get_leader(view) == index {
             self.record_verdict(view, false);
+        }
+    }
+
+    /// Records a beacon of the producer `index`, if it leads `view`.
+    pub fn record_beacon(&mut self, index: usize, view: u64) {
+        if self.get_leader(view) == index {
+            self.update_record(view, |record| record.has_beacon = true);
         }
     }
 

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterchain_types::timing::{DISK_TIMEOUT, SILENCE_TIMEOUT, STATUS_INTERVAL};
+use meterchain_types::timing::{DISK_TIMEOUT, STATUS_INTERVAL, TICK, get_silence_timeout};
 
 use crate::status::HEARTBEAT_MS;
 
@@ -17,7 +17,7 @@ pub enum Availability {
     Ready,
     /// It runs no engine for the recipient's epoch.
     NotVoting,
-    /// One of its disk operations has lasted for [`DISK_TIMEOUT`].
+    /// One of its disk operations, or one step of its block, has lasted for [`DISK_TIMEOUT`].
     Stalled,
 }
 
@@ -46,8 +46,8 @@ impl Liveness {
 
     pub(super) fn advance_tick(&mut self) {
         for peer in &mut self.peers {
-            peer.status_age += STATUS_INTERVAL;
-            peer.silence = peer.silence.saturating_add(STATUS_INTERVAL);
+            peer.status_age += TICK;
+            peer.silence = peer.silence.saturating_add(TICK);
         }
     }
 
@@ -76,12 +76,17 @@ impl Liveness {
     }
 
     pub(super) fn is_silent(&self, index: usize) -> bool {
+        self.is_silent_at(index, STATUS_INTERVAL)
+    }
+
+    /// Returns whether `index` is silent although it should send at `interval`.
+    pub(super) fn is_silent_at(&self, index: usize, interval: Duration) -> bool {
         let peer = &self.peers[index];
-        let timeout = match peer.availability {
-            Some(_) => SILENCE_TIMEOUT,
-            None => SILENCE_TIMEOUT - STATUS_INTERVAL + Duration::from_millis(HEARTBEAT_MS),
+        let interval = match peer.availability {
+            Some(_) => interval,
+            None => Duration::from_millis(HEARTBEAT_MS),
         };
-        index != self.own_index && peer.silence >= timeout
+        index != self.own_index && peer.silence >= get_silence_timeout(interval)
     }
 
     /// Returns whether bytes of `index` arrive while its statuses, and so its other messages, wait behind them.
@@ -89,7 +94,7 @@ impl Liveness {
         let peer = &self.peers[index];
         index != self.own_index
             && peer.availability.is_some()
-            && peer.status_age.saturating_sub(peer.silence) > STATUS_INTERVAL
+            && peer.status_age.saturating_sub(peer.silence) >= 2 * STATUS_INTERVAL
     }
 
     pub(super) fn get_availability(&self, index: usize) -> Option<Availability> {
@@ -97,7 +102,7 @@ impl Liveness {
     }
 }
 
-/// Notices that one operation is pending at every tick for [`DISK_TIMEOUT`].
+/// Notices that one operation is pending at every status for [`DISK_TIMEOUT`].
 #[derive(Default)]
 pub(super) struct StallDetector {
     operation_id: Option<u64>,
@@ -105,7 +110,7 @@ pub(super) struct StallDetector {
 }
 
 impl StallDetector {
-    /// Takes the id of the operation that is pending at this tick. Returns whether it has stalled.
+    /// Takes the id of the operation that is pending at this status. Returns whether it has stalled.
     pub fn poll_stall(&mut self, operation_id: Option<u64>) -> bool {
         let previous_id = std::mem::replace(&mut self.operation_id, operation_id);
         self.duration = match operation_id.is_some() && operation_id == previous_id {

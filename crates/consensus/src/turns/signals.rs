@@ -1,10 +1,10 @@
 //! The periodic messages that keep this producer's peers from giving up or waiting in vain.
 
-use std::time::Duration;
-
+use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::Recipients;
 use commonware_runtime::Clock;
-use meterchain_types::timing::{RETRANSMISSION_INTERVAL, STATUS_INTERVAL};
+use commonware_utils::ordered::Set;
+use meterchain_types::timing::{RETRANSMISSION_INTERVAL, STATUS_INTERVAL, TICK};
 
 use super::liveness::StallDetector;
 use super::{Availability, Turns};
@@ -12,33 +12,54 @@ use crate::Application;
 use crate::control::{Body, ControlSender};
 use crate::mesh::EpochSender;
 
-/// The interval at which a voter of release 0.4.0 expects its leader's beacons.
-const BEACON_INTERVAL: Duration = Duration::from_millis(25);
-
-/// Advances the ticks of `turns`, and reports this producer's availability at each.
+/// Advances the ticks of `turns`. It sends a beacon at each one while this producer leads, and its
+/// availability at the [`STATUS_INTERVAL`].
 pub(crate) async fn send_statuses(
     clock: impl Clock,
     turns: Turns,
     control: ControlSender,
+    participants: Set<PublicKey>,
     application: impl Application,
 ) {
-    let (mut journal, mut ledger) = (StallDetector::default(), StallDetector::default());
+    let [mut journal, mut disk, mut build] = [(); 3].map(|()| StallDetector::default());
+    let mut status_time = clock.current();
     loop {
-        let is_stalled = journal.poll_stall(turns.get_engine_operation())
-            | ledger.poll_stall(application.get_disk_operation());
-        let view = turns.update(|monitor, _| {
+        let own_view = turns.update(|monitor, _| {
             monitor.advance_tick();
-            monitor.get_view()
+            monitor.get_own_view()
         });
-        control.broadcast_status(match view {
-            None => Availability::NotVoting,
-            Some(_) if is_stalled => Availability::Stalled,
-            Some(_) => Availability::Ready,
-        });
-        if let Some(view) = turns.update(|monitor, _| monitor.decline_next_turn()) {
-            control.send(&Recipients::All, Body::Decline { view });
+        let now = clock.current();
+        if now >= status_time {
+            status_time = now + STATUS_INTERVAL - TICK / 2;
+            let (view, is_building) =
+                turns.update(|monitor, _| (monitor.get_view(), monitor.is_building()));
+            let disk_operation = application.get_disk_operation();
+            let build_step = application
+                .get_build_step()
+                .filter(|_| is_building && disk_operation.is_none());
+            let is_stalled = journal.poll_stall(turns.get_engine_operation())
+                | disk.poll_stall(disk_operation)
+                | build.poll_stall(build_step);
+            control.broadcast_status(match view {
+                None => Availability::NotVoting,
+                Some(_) if is_stalled => Availability::Stalled,
+                Some(_) => Availability::Ready,
+            });
+            for (view, leader) in turns.update(|monitor, _| monitor.list_skip_notices()) {
+                control.send(
+                    &Recipients::One(participants[leader].clone()),
+                    Body::SkipNotice { view },
+                );
+            }
+            if let Some(view) = turns.update(|monitor, _| monitor.decline_next_turn()) {
+                control.send(&Recipients::All, Body::Decline { view });
+            }
         }
-        clock.sleep(STATUS_INTERVAL).await;
+        if let Some((view, age)) = own_view {
+            let elapsed_ms = age.as_millis() as u32;
+            control.send(&Recipients::All, Body::Beacon { view, elapsed_ms });
+        }
+        clock.sleep(TICK).await;
     }
 }
 
@@ -51,25 +72,5 @@ pub(crate) async fn retransmit_votes(clock: impl Clock, turns: Turns, senders: [
         if view.is_some_and(|(_, age)| age > RETRANSMISSION_INTERVAL) {
             senders.iter().for_each(EpochSender::repeat_broadcasts);
         }
-    }
-}
-
-/// Sends beacons until this producer leaves `view`, which it leads.
-pub(crate) async fn send_beacons(
-    clock: impl Clock,
-    turns: Turns,
-    control: ControlSender,
-    view: u64,
-) {
-    let start_time = clock.current();
-    loop {
-        clock.sleep(BEACON_INTERVAL).await;
-        let current_view = turns.update(|monitor, _| monitor.get_view());
-        if current_view.is_some_and(|(current_view, _)| current_view > view) {
-            return;
-        }
-        let elapsed = clock.current().duration_since(start_time);
-        let elapsed_ms = elapsed.unwrap_or_default().as_millis() as u32;
-        control.send(&Recipients::All, Body::Beacon { view, elapsed_ms });
     }
 }

@@ -1,8 +1,8 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use meterchain_types::timing::{MAX_PRODUCER_PAUSE, STATUS_INTERVAL, VIEW_TIMEOUT};
-use meterchain_types::{EpochConfig, Producer, Version};
+use meterchain_types::timing::{MAX_PRODUCER_PAUSE, STATUS_INTERVAL, TICK, VIEW_TIMEOUT};
+use meterchain_types::{EpochConfig, LeaderSchedule, MissedTurn, Producer, Version};
 
 use super::liveness::StallDetector;
 use super::{Availability, SkipReason, TurnMonitor};
@@ -14,6 +14,7 @@ const VIEW_TIMEOUT_MS: u128 = VIEW_TIMEOUT.as_millis();
 /// Producer 20 of epoch 0, in which producer `view mod 21` leads.
 struct Fixture {
     monitor: TurnMonitor,
+    epoch: Arc<EpochConfig>,
     now: SystemTime,
     view: u64,
     /// The producers that send no bytes.
@@ -42,8 +43,10 @@ impl Fixture {
             producers: (0..PRODUCER_COUNT).map(create_producer).collect(),
             parameters: create_zeroed(),
         };
+        let epoch = Arc::new(epoch);
         let mut fixture = Self {
-            monitor: TurnMonitor::new(Arc::new(epoch), OWN_INDEX),
+            monitor: TurnMonitor::new(epoch.clone(), OWN_INDEX),
+            epoch,
             now: SystemTime::UNIX_EPOCH,
             view: 0,
             silent_indexes: Vec::new(),
@@ -59,13 +62,19 @@ impl Fixture {
         self.view as usize % PRODUCER_COUNT
     }
 
+    /// Gives the view of each of the producers `positions` to the one 10 positions later.
+    fn set_substitutes(&mut self, positions: std::ops::Range<u8>) {
+        let turns = positions.map(|position| (position, MissedTurn::Substitute(position + 10)));
+        (self.monitor).set_schedule(LeaderSchedule::new(self.epoch.clone(), turns.collect()));
+    }
+
     fn set_availability(&mut self, indexes: std::ops::Range<usize>, availability: Availability) {
         indexes.for_each(|index| (self.monitor.liveness).record_availability(index, availability));
     }
 
-    fn advance_ticks(&mut self, tick_count: usize) {
-        for _ in 0..tick_count {
-            self.now += STATUS_INTERVAL;
+    fn advance_ms(&mut self, duration_ms: u128) {
+        for _ in 0..duration_ms / TICK.as_millis() {
+            self.now += TICK;
             self.monitor.advance_tick();
             for index in (0..PRODUCER_COUNT).filter(|index| !self.silent_indexes.contains(index)) {
                 let liveness = &mut self.monitor.liveness;
@@ -88,7 +97,7 @@ impl Fixture {
 
     /// Runs a view of 500 ms in which all but `late_voters` vote in time.
     fn finalize_view(&mut self, late_voters: &[usize]) {
-        self.advance_ticks(5);
+        self.advance_ms(500);
         for index in (0..PRODUCER_COUNT).filter(|index| !late_voters.contains(index)) {
             (self.monitor).record_notarize_vote(index, self.view, self.now);
         }
@@ -107,7 +116,7 @@ impl Fixture {
                     reason,
                 );
             }
-            self.advance_ticks(1);
+            self.advance_ms(TICK.as_millis());
         }
     }
 
@@ -143,10 +152,10 @@ impl Fixture {
 fn leader_that_sends_bytes_keeps_its_view_until_the_timeout() {
     let mut fixture = Fixture::new();
     fixture.silent_indexes = Vec::from_iter(0..6);
-    fixture.advance_ticks(MAX_PRODUCER_PAUSE.div_duration_f64(STATUS_INTERVAL) as usize + 1);
+    fixture.advance_ms((MAX_PRODUCER_PAUSE + STATUS_INTERVAL).as_millis());
     assert_eq!(fixture.monitor.find_expiry(), None);
     fixture.silent_indexes.remove(0);
-    fixture.advance_ticks(1);
+    fixture.advance_ms(100);
     assert_eq!(
         fixture.wait_for_expiry(),
         (VIEW_TIMEOUT_MS - 500, SkipReason::Timeout)
@@ -156,9 +165,9 @@ fn leader_that_sends_bytes_keeps_its_view_until_the_timeout() {
 #[test]
 fn silent_leader_loses_its_view_unless_its_vote_and_block_have_arrived() {
     for (has_proposal, has_block, expected) in [
-        (false, false, (500, SkipReason::Silent)),
-        (true, false, (500, SkipReason::Silent)),
-        (false, true, (500, SkipReason::Silent)),
+        (false, false, (420, SkipReason::Silent)),
+        (true, false, (420, SkipReason::Silent)),
+        (false, true, (420, SkipReason::Silent)),
         (true, true, (VIEW_TIMEOUT_MS, SkipReason::Timeout)),
     ] {
         let mut fixture = Fixture::new();
@@ -179,7 +188,7 @@ fn consecutive_silent_leaders_cost_one_timeout_and_a_closed_connection_none() {
     fixture.silent_indexes = Vec::from_iter(0..6);
     assert_eq!(
         [(); 6].map(|()| fixture.nullify_view()),
-        [500, 0, 0, 0, 0, 0]
+        [420, 0, 0, 0, 0, 0]
     );
     fixture.monitor.liveness.record_bytes(0);
     fixture.monitor.liveness.record_closed_connection(6);
@@ -190,7 +199,7 @@ fn consecutive_silent_leaders_cost_one_timeout_and_a_closed_connection_none() {
 fn silence_of_more_than_f_producers_ends_no_view_and_costs_the_leader_no_turn() {
     let mut fixture = Fixture::new();
     fixture.silent_indexes = Vec::from_iter(0..7);
-    fixture.advance_ticks(100);
+    fixture.advance_ms(10_000);
     assert_eq!(fixture.monitor.find_expiry(), None);
     fixture.silent_indexes.clear();
     fixture.finalize_view(&[]);
@@ -200,7 +209,7 @@ fn silence_of_more_than_f_producers_ends_no_view_and_costs_the_leader_no_turn() 
 #[test]
 fn leader_of_release_0_4_may_be_silent_between_its_heartbeats_but_gets_no_long_view() {
     for (silent_indexes, expected) in [
-        (vec![0], (900, SkipReason::Silent)),
+        (vec![0], (820, SkipReason::Silent)),
         (vec![], (1_000, SkipReason::Declined)),
     ] {
         let mut fixture = Fixture::new();
@@ -252,8 +261,8 @@ fn leader_declines_by_its_status_or_its_vote() {
 #[test]
 fn leader_is_skipped_for_a_late_start_only_before_it_has_announced_its_block() {
     for (producer, round_trip_ms, expected) in [
-        ("other", 0, (400, SkipReason::Silent)),
-        ("other", 220, (600, SkipReason::Silent)),
+        ("other", 0, (360, SkipReason::Silent)),
+        ("other", 220, (580, SkipReason::Silent)),
         ("producer", 0, (VIEW_TIMEOUT_MS, SkipReason::Timeout)),
     ] {
         let mut fixture = Fixture::new();
@@ -269,17 +278,17 @@ fn announcement_may_wait_behind_the_leaders_earlier_bytes() {
     let mut fixture = Fixture::new();
     fixture.monitor.enter_view(fixture.view + 1, fixture.now);
     fixture.has_backlog = true;
-    fixture.advance_ticks(20);
+    fixture.advance_ms(2_000);
     assert_eq!(fixture.monitor.find_expiry(), None);
     fixture.has_backlog = false;
-    assert_eq!(fixture.wait_for_expiry(), (100, SkipReason::Silent));
+    assert_eq!(fixture.wait_for_expiry(), (20, SkipReason::Silent));
 }
 
 #[test]
 fn view_ends_once_no_quorum_is_left_unless_it_is_notarized() {
     let mut fixture = Fixture::new();
     fixture.silent_indexes = Vec::from_iter(1..6);
-    fixture.advance_ticks(5);
+    fixture.advance_ms(500);
     fixture.set_availability(6..8, Availability::NotVoting);
     assert_eq!(fixture.monitor.find_expiry(), None);
     fixture
@@ -326,7 +335,7 @@ fn late_vote_for_its_own_parent_does_not_skip_a_leader() {
         (0..first_late_view).for_each(|_| fixture.finalize_view(&[]));
         (first_late_view..7).for_each(|_| fixture.finalize_view(&[8]));
         (fixture.monitor).record_notarization(fixture.view, fixture.now);
-        fixture.advance_ticks(3);
+        fixture.advance_ms(300);
         fixture.enter_next_view();
         assert_eq!(fixture.monitor.find_expiry(), expected);
     }
@@ -359,7 +368,7 @@ fn turn_that_fails_late_is_retried_after_two_rotations() {
     fixture.silent_indexes = vec![0];
     fixture.nullify_view();
     fixture.silent_indexes.clear();
-    fixture.advance_ticks(1);
+    fixture.advance_ms(100);
     assert_eq!(
         fixture.monitor.create_report(0).skip_reason,
         Some(SkipReason::FailedTurns)
@@ -412,7 +421,7 @@ fn failed_leader_declines_its_next_turn_in_advance_unless_its_draft_has_begun() 
 fn leader_that_prolongs_its_view_loses_two_turns_for_each_slot_and_twice_that_if_it_repeats_that() {
     let mut fixture = Fixture::new();
     for expected_rotation_count in [16, 32] {
-        fixture.advance_ticks(40);
+        fixture.advance_ms(4_000);
         fixture.finalize_view(&[]);
         let turn_counts = fixture.count_turns(expected_rotation_count - 1, |_| Vec::new());
         assert_eq!(turn_counts[..2], [0, expected_rotation_count - 1]);
@@ -427,4 +436,86 @@ fn only_one_operation_that_lasts_for_the_disk_timeout_is_a_stall() {
     assert!(!(0..100).any(|tick| detector.poll_stall(Some(tick / 10))));
     assert!(detector.poll_stall(Some(9)));
     assert!(!(0..100).any(|_| detector.poll_stall(None)));
+}
+
+#[test]
+fn leader_that_sends_beacons_may_pause_and_is_silent_two_ticks_later() {
+    for (sender, expected_ms) in [(0, 40), (1, 120)] {
+        let mut fixture = Fixture::new();
+        fixture.monitor.record_beacon(sender, fixture.view);
+        fixture.silent_indexes = vec![0];
+        fixture.advance_ms(MAX_PRODUCER_PAUSE.as_millis());
+        assert_eq!(fixture.wait_for_expiry(), (expected_ms, SkipReason::Silent));
+    }
+}
+
+#[test]
+fn leader_declines_in_advance_once_more_than_f_voters_will_skip_it() {
+    let mut fixture = Fixture::new();
+    (0..OWN_INDEX - 3).for_each(|_| fixture.finalize_view(&[19]));
+    assert_eq!(
+        fixture.monitor.list_skip_notices(),
+        [(fixture.view + 2, 19)]
+    );
+    let view = fixture.view + 3;
+    let results = [0, 1, 2, 3, 4, 5, 5, 6].map(|index| {
+        fixture.monitor.record_skip_notice(index, view);
+        fixture.monitor.decline_next_turn()
+    });
+    assert_eq!(results[6..], [None, Some(view)]);
+}
+
+#[test]
+fn upcoming_leaders_omit_each_view_that_will_be_skipped() {
+    let mut fixture = Fixture::new();
+    fixture.silent_indexes = vec![0, 1, 2];
+    fixture.set_substitutes(2..3);
+    fixture.set_availability(3..4, Availability::NotVoting);
+    fixture.monitor.record_decline(5, fixture.view + 5);
+    let list_leaders = |fixture: &Fixture| {
+        Vec::from_iter(
+            fixture
+                .monitor
+                .list_upcoming_leaders(3)
+                .iter()
+                .map(|(_, leader)| *leader),
+        )
+    };
+    assert_eq!(list_leaders(&fixture)[..2], [0, 1]);
+    fixture.advance_ms(500);
+    assert_eq!(list_leaders(&fixture), [12, 4, 6]);
+}
+
+#[test]
+fn first_of_adjacent_replaced_leaders_returns_once_its_votes_show_that_it_has_caught_up() {
+    let mut fixture = Fixture::new();
+    fixture.count_turns(1, |_| vec![1, 2, 3]);
+    fixture.set_substitutes(1..4);
+    assert_eq!(fixture.count_turns(1, |_| Vec::new()), [1; PRODUCER_COUNT]);
+    fixture.finalize_view(&[]);
+    assert_eq!(fixture.monitor.find_expiry(), Some(SkipReason::Returning));
+    assert_eq!(
+        fixture.monitor.record_nullification(fixture.view),
+        Some((1, SkipReason::Returning))
+    );
+    fixture.enter_next_view();
+    assert_eq!(fixture.monitor.find_expiry(), None);
+}
+
+#[test]
+fn producer_that_has_seen_no_votes_returns_no_leader() {
+    let mut fixture = Fixture::new();
+    fixture.monitor = TurnMonitor::new(fixture.epoch.clone(), OWN_INDEX);
+    fixture.set_substitutes(0..1);
+    fixture.monitor.enter_view(fixture.view, fixture.now);
+    assert_eq!(fixture.monitor.find_expiry(), None);
+}
+
+#[test]
+fn elected_leader_outlasts_a_change_of_the_schedule() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.monitor.elect_leader(fixture.view + 1), 1);
+    fixture.set_substitutes(1..3);
+    let leaders = [1, 2].map(|offset| fixture.monitor.elect_leader(fixture.view + offset));
+    assert_eq!(leaders, [1, 12]);
 }

@@ -95,7 +95,7 @@ fn spawn_reply<T: Send + 'static>(
 
 /// Returns `value` after several times the silence timeout.
 fn delay_value<T>(value: T) -> T {
-    std::thread::sleep(4 * meterchain_types::timing::SILENCE_TIMEOUT);
+    std::thread::sleep(4 * meterchain_types::timing::SLOT);
     value
 }
 

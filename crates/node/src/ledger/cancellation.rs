@@ -31,6 +31,9 @@ struct Views {
     endorsed: BTreeSet<Round>,
     /// The round of this node's latest build, and whether it is over.
     build: Option<(Round, Arc<AtomicBool>)>,
+    /// Whether a build has advanced since `step_count` was last read. Many threads set it.
+    has_step: Arc<AtomicBool>,
+    step_count: u64,
 }
 
 impl ViewTracker {
@@ -62,7 +65,26 @@ impl ViewTracker {
         let mut views = self.0.lock();
         let is_over = Arc::new(AtomicBool::new(round < views.entered));
         views.build = Some((round, is_over.clone()));
-        Arc::new(move || is_over.load(Ordering::Relaxed))
+        let has_step = views.has_step.clone();
+        Arc::new(move || {
+            if !has_step.load(Ordering::Relaxed) {
+                has_step.store(true, Ordering::Relaxed);
+            }
+            is_over.load(Ordering::Relaxed)
+        })
+    }
+
+    /// Records that the loop which builds this node's blocks has begun an iteration.
+    pub(super) fn record_build_step(&self) {
+        self.0.lock().has_step.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns a number that grows unless the build loop is stuck. A long run makes it grow too,
+    /// because it polls the check of [`Self::watch_build`].
+    pub fn count_build_steps(&self) -> u64 {
+        let views = &mut *self.0.lock();
+        views.step_count += u64::from(views.has_step.swap(false, Ordering::Relaxed));
+        views.step_count
     }
 
     /// Returns the cancellation check for a replay of the block of `round` that starts now.

@@ -143,6 +143,7 @@ impl Ledger {
         self.publish_schedule();
         loop {
             report_progress();
+            self.views.record_build_step();
             let deadline = self.run_ready_work().await?;
             // A simulation charges a step's time, and runs the other tasks, only between two polls.
             commonware_runtime::reschedule().await;

@@ -1,5 +1,6 @@
 use meterchain_simulation::{Attack, DiskFault, Fault, Scenario, VotingStyle};
 use meterchain_testkit::Forgery;
+use meterchain_types::Rules;
 use rayon::prelude::*;
 
 use crate::{assert_reached, run_checked};
@@ -79,6 +80,7 @@ fn leaders_add_no_transaction_to_64_mib_of_blocks_that_are_not_final() {
     assert!((64..=67).contains(&mebibytes), "{:#?}", report.counters);
 }
 
+/// Under version 4 the attacker keeps all its views, so each attack passes authentication.
 #[test]
 fn malformed_headers_and_messages_stop_no_node() {
     [
@@ -87,9 +89,11 @@ fn malformed_headers_and_messages_stop_no_node() {
         Attack::DamagedMessages,
     ]
     .into_par_iter()
-    .for_each(|attack| {
+    .flat_map(|attack| [Rules::V4, Rules::LATEST].map(|rules| (attack, rules)))
+    .for_each(|(attack, genesis_rules)| {
         let report = run_checked(&Scenario {
             follower_count: 1,
+            genesis_rules,
             ..create_scenario(attack, 100_000)
         });
         assert_reached(&report, &format!("attack.{attack:?}"), 20);

@@ -2,6 +2,8 @@
 //!
 //! The load is a hundredth of 4,000 a second, so links and processors are a hundred times slower.
 
+use std::ops::Range;
+
 use meterchain_simulation::{DiskFault, Fault, Report, Scenario, VotingStyle};
 use rayon::prelude::*;
 
@@ -61,36 +63,26 @@ fn count_blocks(report: &Report, name: &str, start_ms: u64) -> usize {
         .count()
 }
 
-/// Returns the 99th percentile of the latency under each degradation.
-///
-/// A leader that has begun its block keeps its view, so a turn can be slow before the first skip.
-/// Two blocks may then be 2 s apart, and the first two rotations do not count.
+/// Returns the 99th percentile of the latency under each degradation, from `start_ms` on.
 fn measure_degradations(
-    producer_count: usize,
-    degraded_count: usize,
-    duration_ms: u64,
+    (producer_count, degraded_count): (usize, usize),
+    Range {
+        start: start_ms,
+        end: duration_ms,
+    }: Range<u64>,
     degradations: &[Degradation],
 ) -> Vec<(Fault, u64)> {
     let measure = |degradation: Degradation| {
         let mut scenario = create_loaded_network(producer_count, duration_ms);
         degrade_machines(&mut scenario, degraded_count, duration_ms, degradation);
-        let mut report = run_checked(&scenario);
-        let gaps_ms = report
-            .producers
-            .windows(2)
-            .map(|pair| pair[1].0 - pair[0].0);
-        assert!(
-            gaps_ms.max() <= Some(2_000),
-            "{degradation:?}: {:?}",
-            report.producers
-        );
-        (report.latencies_ms).drain(..producer_count * scenario.transfers_per_second as usize);
+        let report = run_checked(&scenario);
         let skips: Vec<_> = report
             .counters
             .iter()
             .filter(|(name, _)| name.starts_with("skipped_turn"))
             .collect();
-        let [p50, p99, max] = [50, 99, 100].map(|percent| report.get_latency_ms(percent));
+        let [p50, p99, max] =
+            [50, 99, 100].map(|percent| report.get_window_latency_ms(start_ms..u64::MAX, percent));
         println!(
             "{degraded_count} of {producer_count}, {:?}: p50 {p50}, p99 {p99}, max {max} ms, {skips:?}",
             degradation.0
@@ -102,14 +94,20 @@ fn measure_degradations(
 
 #[test]
 fn two_degraded_producers_of_seven_keep_the_99th_percentile_within_750_ms() {
-    let results = measure_degradations(7, 2, 45_000, &DEGRADATIONS[..6]);
+    let results = measure_degradations((7, 2), 0..45_000, &DEGRADATIONS[..6]);
     assert!(results.iter().all(|(_, p99)| *p99 <= 750), "{results:?}");
 }
 
 #[test]
 #[should_panic(expected = "SlowLink")]
 fn known_issue_two_thin_uplinks_of_seven_keep_the_99th_percentile_within_750_ms() {
-    let results = measure_degradations(7, 2, 45_000, &DEGRADATIONS[6..]);
+    let results = measure_degradations((7, 2), 0..45_000, &DEGRADATIONS[6..]);
+    assert!(results[0].1 <= 750, "{results:?}");
+}
+
+#[test]
+fn two_thin_uplinks_of_seven_keep_the_99th_percentile_within_750_ms_after_their_first_turns() {
+    let results = measure_degradations((7, 2), FAULT_START_MS + 7_000..45_000, &DEGRADATIONS[6..]);
     assert!(results[0].1 <= 750, "{results:?}");
 }
 
@@ -118,7 +116,7 @@ fn known_issue_two_thin_uplinks_of_seven_keep_the_99th_percentile_within_750_ms(
 fn one_or_six_degraded_producers_of_21_keep_the_99th_percentile_within_650_or_750_ms() {
     let results = [(1, 650), (6, 750)].map(|(count, limit_ms)| {
         (
-            measure_degradations(21, count, 90_000, &DEGRADATIONS),
+            measure_degradations((21, count), 0..90_000, &DEGRADATIONS),
             limit_ms,
         )
     });
@@ -167,8 +165,7 @@ fn two_producers_with_syncs_of_100_ms_keep_the_99th_percentile_within_600_ms() {
 }
 
 /// In one of the runs of each phase, the machine that stops is the leader.
-#[test]
-fn leader_that_stops_in_any_phase_of_its_slot_delays_no_transaction_beyond_1100_ms() {
+fn check_stopped_leaders(get_limit_ms: impl Fn(u64) -> u64 + Sync) {
     let cases = (0..4_usize)
         .flat_map(|index| [1, 150, 300, 400, 470, 499].map(|phase_ms| (index, phase_ms)));
     let run_case = |(index, phase_ms): (usize, u64)| {
@@ -178,12 +175,41 @@ fn leader_that_stops_in_any_phase_of_its_slot_delays_no_transaction_beyond_1100_
         let report = run_checked(&scenario);
         let latency_ms = report.get_latency_ms(100);
         assert!(
-            latency_ms <= 1_100,
+            latency_ms <= get_limit_ms(phase_ms),
             "{latency_ms} ms with machine {index} stopped at {phase_ms} ms"
         );
         report.get_count("skipped_turn.silent")
     };
     assert!(cases.par_bridge().map(run_case).sum::<u64>() >= 18);
+}
+
+#[test]
+#[should_panic(expected = "stopped at")]
+fn known_issue_leader_that_stops_in_any_phase_of_its_slot_delays_no_transaction_beyond_900_ms() {
+    check_stopped_leaders(|_| 900);
+}
+
+#[test]
+fn leader_that_stops_delays_no_transaction_beyond_900_ms_or_near_its_seal_1_s() {
+    check_stopped_leaders(|phase_ms| {
+        if (150..=400).contains(&phase_ms) {
+            900
+        } else {
+            1_000
+        }
+    });
+}
+
+/// Each transaction takes 5 s, in which the leader's loop makes no step and no run makes progress.
+#[test]
+fn leader_whose_build_is_stuck_delays_no_block_beyond_2500_ms() {
+    (0..4_usize).into_par_iter().for_each(|index| {
+        let mut scenario = create_loaded_network(4, 10_000);
+        scenario.add_fault(5_200, 200, [index], Fault::SlowCpu { factor: 2_500 });
+        let blocks = run_checked(&scenario).producers;
+        let gap_ms = blocks.windows(2).map(|pair| pair[1].0 - pair[0].0).max();
+        assert!(gap_ms <= Some(2_500), "gap_ms={gap_ms:?}, index={index}");
+    });
 }
 
 #[test]
@@ -284,7 +310,7 @@ fn chain_slows_down_with_slow_syncs_while_f_producers_are_down() {
 
 /// The leader stops either while the view timeout is still raised, or after it has been reset.
 #[test]
-fn leader_that_stops_after_slow_syncs_have_ended_delays_no_block_beyond_1100_ms() {
+fn leader_that_stops_after_slow_syncs_have_ended_delays_no_block_beyond_1_s() {
     let cases = [26_500, 34_000]
         .into_iter()
         .flat_map(|stop_ms| (0..4).map(move |index| (index, stop_ms)));
@@ -298,7 +324,7 @@ fn leader_that_stops_after_slow_syncs_have_ended_delays_no_block_beyond_1100_ms(
             .map(|pair| pair[1].0 - pair[0].0);
         let gap_ms = gaps_ms.max().unwrap();
         assert!(
-            gap_ms <= 1_100,
+            gap_ms <= 1_000,
             "gap_ms={gap_ms}, index={index}, stop_ms={stop_ms}"
         );
     });

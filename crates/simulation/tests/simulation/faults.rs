@@ -215,16 +215,16 @@ fn slow_frozen_and_misdated_validators_reject_nothing() {
 
 /// Leaders rotate, so in one of the runs the frozen producer is the one whose turn begins.
 #[test]
-fn frozen_leader_costs_one_slot_and_a_frozen_next_leader_none() {
-    let mut counts = [0, 1, 2, 3].map(|index| {
+fn next_leader_frozen_at_the_handover_costs_no_slot() {
+    let count_skipped_turns = |index: usize| {
         let mut scenario = Scenario::new(1, 4, 6_000);
         scenario.add_fault(2_999, 1_000, [index], Fault::Pause);
         let report = run_checked(&scenario);
-        let has_skip = report.get_count("skipped_turn.silent") > 0;
-        (report.get_count("chain.missed_slots"), has_skip)
-    });
-    counts.sort_unstable();
-    assert_eq!(counts, [(0, false), (0, false), (0, true), (1, true)]);
+        assert_eq!(report.get_count("chain.missed_slots"), 0, "machine {index}");
+        report.get_count("skipped_turn.silent")
+    };
+    // Without a skipped turn, no pause has hit a leader.
+    assert!((0..4).map(count_skipped_turns).max() > Some(0));
 }
 
 /// The silent producer makes every vote necessary. Machine 3 leaves the set at the boundary, and
@@ -293,6 +293,37 @@ fn leader_without_its_parent_declines() {
     };
     let declined_count: u64 = (0..40_u64).into_par_iter().map(count_declined_turns).sum();
     assert!(declined_count >= 3, "{declined_count} declined turns");
+}
+
+/// Returns how many turns machine 0 of 4 declines while it loses 15% of its messages. Each of the
+/// other three counts such a turn, and it may count one itself.
+fn count_turns_declined_under_loss(seed: u64, duration_ms: u64) -> u64 {
+    let mut scenario = Scenario::new(seed, 4, duration_ms);
+    scenario.add_fault(
+        2_000,
+        duration_ms - 2_000,
+        [0],
+        Fault::MessageLoss { percent: 15 },
+    );
+    let report = run_checked(&scenario);
+    assert_reached(&report, "chain.final_blocks", 10);
+    report.get_count("skipped_turn.declined") / 4
+}
+
+#[test]
+fn producer_that_loses_15_percent_of_its_messages_declines_turns() {
+    let count_declined_turns = |seed| count_turns_declined_under_loss(seed, 60_000);
+    let declined_count: u64 = (1..=4_u64).into_par_iter().map(count_declined_turns).sum();
+    assert!(declined_count >= 4 * 3, "{declined_count} declined turns");
+}
+
+/// Any change of a timer changes which messages a seed loses.
+#[test]
+fn message_loss_of_28_s_makes_a_producer_decline_turns() {
+    let count_declined_turns = |seed| count_turns_declined_under_loss(seed, 30_000);
+    let counts = Vec::from_par_iter((1..=40_u64).into_par_iter().map(count_declined_turns));
+    let seed_count = counts.iter().filter(|count| **count >= 3).count();
+    assert!(seed_count >= 12, "{counts:?}");
 }
 
 /// One machine loses a block and the votes for it, but not its finalization. That machine leads next
@@ -393,19 +424,18 @@ fn minority_of_wrong_clocks_leaves_block_time_alone_while_others_are_absent() {
     assert_reached(&run_checked(&scenario), "chain.final_blocks", 10);
 }
 
-/// Lost and late blocks make leaders decline and discard drafts. `run_checked` checks the promises.
+/// Late blocks make leaders decline and discard drafts. `run_checked` checks the promises.
 #[test]
-fn lasting_message_loss_and_delays_keep_the_promises() {
-    let cases = [
-        (Fault::MessageLoss { percent: 15 }, 1, 60_000, 4),
-        (Fault::Delay { latency_ms: 350 }, 4, 15_000, 6),
-        (Fault::Delay { latency_ms: 500 }, 4, 15_000, 6),
-    ];
-    for (fault, machine_count, duration_ms, seed_count) in cases {
-        (1..=seed_count).into_par_iter().for_each(|seed: u64| {
-            let mut scenario = Scenario::new(seed, 4, duration_ms);
-            scenario.add_fault(2_000, duration_ms - 2_000, 0..machine_count, fault);
-            assert_reached(&run_checked(&scenario), "chain.final_blocks", 10);
-        });
-    }
+fn lasting_delays_keep_the_promises() {
+    let cases = [(350, 60), (500, 6)].into_par_iter();
+    let cases = cases.flat_map(|(latency_ms, seed_count)| {
+        (1..=seed_count)
+            .into_par_iter()
+            .map(move |seed: u64| (latency_ms, seed))
+    });
+    cases.for_each(|(latency_ms, seed)| {
+        let mut scenario = Scenario::new(seed, 4, 15_000);
+        scenario.add_fault(2_000, 13_000, 0..4, Fault::Delay { latency_ms });
+        assert_reached(&run_checked(&scenario), "chain.final_blocks", 10);
+    });
 }

@@ -19,6 +19,8 @@ fn create_scenario() -> Scenario {
             Fault::Partition,
         );
     }
+    // A partition without a quorum need not abandon a block.
+    scenario.add_fault(31_200, 1_000, [], Fault::IsolatedLeader);
     scenario.add_fault(16_000, 6_000, [4], Fault::Crash(DiskFault::Wipe));
     scenario.add_fault(33_300, 1_000, 0..5, Fault::Crash(DiskFault::PowerLoss));
     scenario
