@@ -118,6 +118,7 @@ impl StreamReceiver {
             }) if peer.is_some() => (decode_message(&message), message, Some(recipients)),
             message => (message, bytes, None),
         };
+        let is_seal = matches!(message, Ok(BlockMessage::Seal { .. }));
         let accepted_round = match (message, peer) {
             (Ok(BlockMessage::Fragment(fragment)), Some(peer)) => {
                 if let Some(chunk) = self.accept_fragment(peer, fragment, bytes) {
@@ -203,9 +204,24 @@ impl StreamReceiver {
                 let _ = self.events.try_send(event);
             }
         }
-        if peer.is_some() && !self.repair_timer.is_running() {
+        if peer.is_some()
+            && (is_seal && self.is_repair_urgent(round) || !self.repair_timer.is_running())
+        {
             self.watch_gaps();
         }
+    }
+
+    /// Returns whether the block of `round` is sealed, and is the parent of this node's own. A repair
+    /// then has about one round trip until this node would decline its turn.
+    fn is_repair_urgent(&self, round: Round) -> bool {
+        let progress = self.progress.borrow();
+        let next_leader = progress
+            .schedule
+            .get_leader(round.view.saturating_add(1))
+            .map(|leader| leader.name);
+        (self.assemblies.get(&round)).is_some_and(|assembly| !assembly.needs_seal())
+            && (self.mesh.as_ref())
+                .is_some_and(|mesh| mesh.get_own_name(&progress.epoch) == next_leader)
     }
 
     /// Starts the repair timer if a chunk is missing.
@@ -217,7 +233,8 @@ impl StreamReceiver {
         if let Some((round, _)) = self.gaps.first() {
             let schedule = self.progress.borrow().schedule.clone();
             let round_trip = (self.mesh.as_ref().zip(schedule.get_leader(round.view)))
-                .and_then(|(mesh, leader)| mesh.status.get_round_trip(&leader.name));
+                .and_then(|(mesh, leader)| mesh.status.get_round_trip(&leader.name))
+                .filter(|_| !self.is_repair_urgent(*round));
             let delay = REPAIR_DELAY + round_trip.unwrap_or_default();
             self.repair_timer = self.feedback.timers.start(delay);
         }
