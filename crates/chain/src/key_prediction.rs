@@ -162,6 +162,11 @@ impl KeyPredictor {
         self.hasher.hash_one(transaction.id())
     }
 
+    /// Equal hashes of two contracts would let one see the other's draws, so no sender can predict it.
+    pub fn hash_contract(&self, transaction: &Transaction) -> u64 {
+        self.hasher.hash_one(transaction.contract.as_bytes())
+    }
+
     pub fn get_profile(&self, transaction: &Transaction) -> &ActionProfile {
         (self.profiles.get(&self.hash_action(transaction))).map_or(&UNKNOWN_PROFILE, Arc::as_ref)
     }

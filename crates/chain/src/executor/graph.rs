@@ -1,13 +1,14 @@
 //! The predicted dependencies between consecutive transactions.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use ahash::RandomState;
 use indexmap::{IndexMap, IndexSet};
-use meterchain_types::SignedTransaction;
 use smallvec::SmallVec;
 
-use super::GROUP_LENGTH;
+use super::lock_table::visit_predictions;
+use crate::Chain;
 use crate::batch::Batch;
 use crate::key_prediction::KeyPredictor;
 
@@ -47,39 +48,40 @@ pub(super) struct Graph {
 
 impl Graph {
     /// Returns the graph of the transactions at `indexes`, of which there are less than 2^16.
-    pub fn new(batch: &impl Batch, indexes: Range<usize>, predictor: &KeyPredictor) -> Self {
+    pub fn new(
+        chain: &Chain,
+        batch: &impl Batch,
+        predictor: &Arc<KeyPredictor>,
+        indexes: Range<usize>,
+    ) -> Self {
         let capacity = indexes.len().saturating_mul(2);
         let mut writers = IndexMap::with_capacity_and_hasher(capacity, RandomState::new());
         let mut contracts = IndexSet::with_hasher(RandomState::new());
         let mut nodes = Vec::<Node>::with_capacity(indexes.len());
-        for (index, node_index) in indexes.clone().zip(0..u16::MAX) {
-            if nodes.len().is_multiple_of(GROUP_LENGTH) {
-                let group = (index..indexes.end).take(GROUP_LENGTH);
-                SignedTransaction::prefetch_all(group.map(|index| batch.get_transaction(index)));
-            }
-            let transaction = batch.get_transaction(index);
-            let profile = predictor.get_profile(transaction);
-            let fuel = batch.get_recorded_fuel(index).unwrap_or(profile.fuel);
-            let (contract_index, _) = contracts.insert_full(transaction.contract.as_bytes());
-            let mut node = Node {
-                fuel: fuel.saturating_add(RUN_OVERHEAD_FUEL),
-                contract_index: contract_index.try_into().unwrap_or(u16::MAX),
-                ..Node::default()
-            };
-            for lock in predictor.predict_locks(profile, transaction) {
-                let writer = match lock.is_written {
-                    true => writers.insert(lock.hash, node_index),
-                    false => writers.get(&lock.hash).copied(),
+        let to_u16 = |index: usize| u16::try_from(index).expect("a segment is shorter than 2^16");
+        visit_predictions(chain, batch, predictor, indexes, |part| {
+            for prediction in &part.predictions {
+                let node_index = to_u16(nodes.len());
+                let mut node = Node {
+                    fuel: prediction.fuel.saturating_add(RUN_OVERHEAD_FUEL),
+                    contract_index: to_u16(contracts.insert_full(prediction.contract_hash).0),
+                    ..Node::default()
                 };
-                if let Some(writer) = writer.filter(|writer| *writer != node_index)
-                    && !node.predecessors.contains(&writer)
-                {
-                    node.predecessors.push(writer);
-                    nodes[usize::from(writer)].successors.push(node_index);
+                for lock in &part.locks[prediction.lock_indexes.clone()] {
+                    let writer = match lock.is_written {
+                        true => writers.insert(lock.hash, node_index),
+                        false => writers.get(&lock.hash).copied(),
+                    };
+                    if let Some(writer) = writer.filter(|writer| *writer != node_index)
+                        && !node.predecessors.contains(&writer)
+                    {
+                        node.predecessors.push(writer);
+                        nodes[usize::from(writer)].successors.push(node_index);
+                    }
                 }
+                nodes.push(node);
             }
-            nodes.push(node);
-        }
+        });
         let critical_fuel = sort_successors(&mut nodes);
         let total_fuel = (nodes.iter().map(|node| node.fuel)).fold(0, u64::saturating_add);
         // Rounding to the nearest keeps a batch on one thread if two thirds of it are one chain.

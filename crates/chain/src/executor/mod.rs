@@ -8,6 +8,7 @@
 //! measurements.
 
 mod graph;
+mod lock_table;
 mod ready_set;
 mod sampler;
 mod schedule;
@@ -200,7 +201,7 @@ impl<B: Batch> Executor<B> {
 
     fn start_segment(&self, indexes: Range<usize>, run_ahead: usize) -> Option<Segment<B>> {
         let (predictor, index) = (self.sampler.get_predictor(), indexes.start);
-        let graph = Graph::new(&self.batch, indexes, predictor);
+        let graph = Graph::new(&self.block.chain, &self.batch, predictor, indexes);
         let thread_count = (graph.useful_thread_count).min(self.block.chain.execution_thread_count);
         (thread_count > 1).then(|| {
             Segment::new(Schedule::start(

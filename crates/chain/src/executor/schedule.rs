@@ -273,7 +273,7 @@ impl<B: Batch> Schedule<B> {
 
     fn find_task(&self, own_tasks: &mut Vec<usize>) -> Option<usize> {
         while !self.is_closed.load(Relaxed) {
-            let index = own_tasks.pop().or_else(|| self.ready.pop_first());
+            let index = self.ready.pop_first().or_else(|| own_tasks.pop());
             if index.is_some() || !self.admit_group(own_tasks) {
                 return index;
             }
