@@ -135,6 +135,7 @@ impl From<ExecutionError<Infallible>> for LocalFault {
 }
 
 /// The result of [`run_transaction`], whose writes are in the [`TransactionState`].
+#[derive(Default)]
 pub(crate) struct TransactionRun {
     pub receipt: Receipt,
     reserved_fuel: Option<u64>,

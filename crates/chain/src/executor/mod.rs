@@ -13,6 +13,8 @@ mod ready_set;
 mod sampler;
 mod schedule;
 mod segment;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 use std::sync::Arc;

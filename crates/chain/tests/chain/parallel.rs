@@ -2,10 +2,12 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, ThreadId};
 
-use meterchain_chain::Chain;
 use meterchain_chain::records::compute_code_bytes;
+use meterchain_chain::{Chain, TrialLimit};
 use meterchain_platform::{CpuClock, WorkerPool};
 use meterchain_testkit::Step::*;
 use meterchain_testkit::{
@@ -111,7 +113,7 @@ fn sign_traffic_with_account_changes(chain: &TestChain, seed: u64) -> Vec<Signed
 }
 
 #[test]
-fn account_changes_within_a_batch_invalidate_speculative_results() {
+fn account_changes_within_a_batch_invalidate_early_results() {
     let mut serial = TestChain::default();
     for seed in 0..30 {
         let transactions = sign_traffic_with_account_changes(&serial, seed);
@@ -209,4 +211,70 @@ fn parallel_replayer_reports_the_same_error() {
             );
         }
     }
+}
+
+/// A worker cannot know a sponsor's usage, so only the committing thread compares it with the receipt.
+#[test]
+fn parallel_replayer_checks_the_usage_of_a_sponsor() {
+    let (mut chain, contract) = (TestChain::default(), parse_name("probe"));
+    let sponsorship = Some(Sponsorship {
+        contract,
+        player_allowance_us: u64::MAX,
+    });
+    chain.run_system_action("probe", &SystemAction::SetSponsorship { sponsorship });
+    let transactions = Vec::from_iter((0..200).map(|index| {
+        let mut transaction = chain.create_script(&format!("player{}", index % 8), &[Loop(50_000)]);
+        transaction.options.sponsor = Some(contract);
+        chain.sign_transaction(transaction)
+    }));
+    let ((block, _), parallel) = (
+        chain.build_block(&transactions),
+        create_parallel_fork(&chain),
+    );
+    for index in (100..200).step_by(10) {
+        let verdict = check_edited(&parallel, &block, |_, entries| {
+            entries[index].receipt.scaled_usage += 1;
+        });
+        assert_eq!(verdict, Err("R10"));
+    }
+}
+
+/// Counts its readings.
+#[derive(Default)]
+struct CountingClock(AtomicUsize);
+
+impl CpuClock for CountingClock {
+    fn thread_cpu_ns(&self) -> u64 {
+        self.0.fetch_add(1, Relaxed);
+        0
+    }
+}
+
+/// The time that a batch takes depends on its draws, so it must not decide which of them stand.
+#[test]
+fn deadline_drops_no_run_that_has_started() {
+    let (mut chain, clock) = (
+        create_parallel_fork(&TestChain::new(&meterchain_testkit::create_genesis(4, 200))),
+        Arc::new(CountingClock::default()),
+    );
+    chain.clocks.cpu = clock.clone();
+    let transactions = Vec::from_iter((0..2_000).map(|index| {
+        let sender = format!("player{}", index % 200);
+        chain.sign_transaction(chain.create_script(&sender, &[Reserve(100_000), Draw(1)]))
+    }));
+    // The first run also loads the contract.
+    let [_, readings_per_run] = [(); 2].map(|()| {
+        chain.build_block(&transactions[..1]);
+        clock.0.swap(0, Relaxed)
+    });
+    let is_late = || {
+        while clock.0.load(Relaxed) < 100 * readings_per_run {
+            thread::yield_now();
+        }
+        true
+    };
+    let mut builder = chain.start_block();
+    let report = builder.execute_within(&transactions, TrialLimit::NONE, |_, _| false, is_late);
+    let entry_count = report.unwrap().entries.len();
+    assert!((50..1_000).contains(&entry_count), "{entry_count} entries");
 }

@@ -59,7 +59,7 @@ fn create_parallel_chain() -> TestChain {
     chain
 }
 
-/// Yields the receipts of `script` in valid blocks whose batches are large enough for speculation.
+/// Yields the receipts of `script` in valid blocks whose batches are large enough for several threads.
 fn generate_receipts(
     chain: &TestChain,
     script: &[Step],
