@@ -17,6 +17,9 @@ use crate::config::MAX_BATCH_SIZE;
 const MAX_MESSAGE_BYTES: usize = 1 << 10;
 /// Clients can repeat a failing request at any rate, so its fault is logged at most this often.
 const FAULT_LOG_INTERVAL: Duration = Duration::from_secs(10);
+/// When a request may be repeated, unless the node has an estimate.
+const DEFAULT_RETRY_DELAY: Duration = Duration::from_secs(1);
+const RETRY_DELAY_KEY: &str = "retry_after_ms";
 const ARCHIVE_ERROR_CODE: &str = "archive_unavailable";
 
 /// The failure of a whole request, or of one transaction in a batch.
@@ -72,6 +75,12 @@ impl ApiError {
         self
     }
 
+    /// Adds `delay` to the details, and to the response as `Retry-After`.
+    pub fn with_retry_delay(mut self, delay: Duration) -> Self {
+        self.body.details[RETRY_DELAY_KEY] = json!(delay.as_millis() as u64);
+        self
+    }
+
     pub fn into_retryable(mut self) -> Self {
         self.body.retryable = true;
         self
@@ -117,6 +126,7 @@ impl ApiError {
 
     pub fn overloaded(message: impl ToString) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
+            .with_retry_delay(DEFAULT_RETRY_DELAY)
     }
 
     pub fn internal(message: impl ToString) -> Self {
@@ -200,11 +210,15 @@ impl From<AbiError> for ApiError {
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let is_retryable = self.body.retryable;
+        let retry_seconds = (self.body.details[RETRY_DELAY_KEY].as_u64())
+            .map_or(DEFAULT_RETRY_DELAY.as_secs(), |delay_ms| {
+                delay_ms.div_ceil(1_000)
+            });
         let mut response = (self.status, Json(ErrorResponse { error: *self.body })).into_response();
         if is_retryable {
             response
                 .headers_mut()
-                .insert(header::RETRY_AFTER, HeaderValue::from(1));
+                .insert(header::RETRY_AFTER, HeaderValue::from(retry_seconds));
         }
         response
     }

@@ -51,6 +51,14 @@ impl TransactionVerifier {
         }
     }
 
+    /// Returns a verifier that keeps inputs of up to 1,024 transactions on the calling thread.
+    pub fn with_calling_thread(&self) -> Self {
+        Self {
+            thread_count: 1,
+            ..self.clone()
+        }
+    }
+
     /// Returns the pool that it uses.
     pub fn get_workers(&self) -> &WorkerPool {
         &self.workers

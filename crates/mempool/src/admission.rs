@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use commonware_runtime::{Clock, Spawner};
 use meterchain_crypto::TransactionVerifier;
-use meterchain_platform::Clocks;
+use meterchain_platform::{Clocks, WorkerPool};
 use meterchain_types::{Refusal, SignedTransaction};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
@@ -17,8 +17,10 @@ use crate::{AdmissionResult, Mempool, Origin};
 
 /// Requests of up to this encoded size have their own queue, so bulk traffic cannot delay them.
 const SMALL_REQUEST_BYTES: usize = 4_096;
-/// A batch takes requests from each queue until it has this many transactions from it.
+/// A batch takes requests from each queue until it has this many transactions from it for each thread.
 const BATCH_SIZE: usize = 512;
+/// A batch is not divided into smaller parts, whose signatures would cost more.
+const MIN_PART_SIZE: usize = 256;
 /// While the queues keep up, batches start this far apart. Verifying larger batches nearly halves
 /// the cost of a signature.
 const TICK: Duration = Duration::from_millis(8);
@@ -69,7 +71,8 @@ pub struct Admission {
 }
 
 impl Admission {
-    /// Starts the task on a dedicated thread of `context`.
+    /// Starts the task on a dedicated thread of `context`. Large batches are checked on half as
+    /// many threads as `verifier` has, which execution does not share.
     pub fn start(
         context: impl Spawner + Clock,
         mempool: Mempool,
@@ -81,9 +84,10 @@ impl Admission {
         let budget = CpuBudget::new(config.max_busy_percent.get());
         let worker = Worker {
             mempool: mempool.clone(),
-            worker_count: verifier.thread_count() as u64,
-            // The other workers stay free for the state root. On two cores, no batch leaves this thread.
-            verifier: verifier.with_half_of_threads(),
+            core_count: verifier.thread_count() as u64,
+            // Without more threads, the task's own checks everything.
+            threads: WorkerPool::new(verifier.thread_count() / 2).unwrap_or_default(),
+            verifier: verifier.with_calling_thread(),
             clocks,
             budget,
             queues: Default::default(),
@@ -146,7 +150,8 @@ impl Admission {
 
 struct Worker {
     mempool: Mempool,
-    worker_count: u64,
+    core_count: u64,
+    threads: WorkerPool,
     verifier: TransactionVerifier,
     clocks: Clocks,
     budget: CpuBudget,
@@ -195,7 +200,7 @@ impl Worker {
         let mut requests = Vec::new();
         for queue in &mut self.queues {
             let mut transaction_count = 0;
-            while transaction_count < BATCH_SIZE
+            while transaction_count < BATCH_SIZE * self.threads.thread_count()
                 && let Some(request) = queue.pop_front()
             {
                 transaction_count += request.transactions.len();
@@ -205,12 +210,12 @@ impl Worker {
         requests
     }
 
-    /// Returns the time to charge. Signature checks can occupy several workers and count in full. The
-    /// rest occupies one thread, so it is divided by the number of workers. Admitted transactions are
-    /// exempt unless the pool has a backlog, so that the budget never leaves a leader idle.
+    /// Returns the time to charge. Signature checks count in full, and the rest in proportion to the
+    /// cores that it occupies. Admitted transactions are exempt, since the pool's windows bound them.
     fn answer_requests(&self, requests: Vec<Request>) -> u64 {
         let wall_clock = &self.clocks.wall;
-        let (start_us, mut signature_us) = (wall_clock.now_us(), 0);
+        let start_us = wall_clock.now_us();
+        self.mempool.set_time(start_us);
         let batch: Vec<_> = requests
             .iter()
             .flat_map(|request| {
@@ -220,18 +225,27 @@ impl Worker {
                     .map(|transaction| (transaction, request.origin))
             })
             .collect();
-        let (results, inserted_count) = self.mempool.admit_with(&batch, |transactions| {
-            let start_us = wall_clock.now_us();
-            let verdicts = self.verifier.verify(transactions);
-            signature_us = wall_clock.now_us().saturating_sub(start_us);
-            verdicts
-        });
-        let exempt_count = if self.mempool.has_backlog() {
-            0
-        } else {
-            inserted_count
-        };
-        let charged_percent = ((batch.len() - exempt_count) * 100).div_ceil(batch.len()) as u64;
+        let part_count = (batch.len() / MIN_PART_SIZE).clamp(1, self.threads.thread_count());
+        let parts = self
+            .threads
+            .map(batch.chunks(batch.len().div_ceil(part_count)), |part| {
+                let mut signature_us = 0;
+                let checked = self.mempool.check_batch(part, |transactions| {
+                    let start_us = wall_clock.now_us();
+                    let verdicts = self.verifier.verify(transactions);
+                    signature_us = wall_clock.now_us().saturating_sub(start_us);
+                    verdicts
+                });
+                (part, checked, signature_us)
+            });
+        let (mut results, mut charged_count, mut signature_us) = (Vec::new(), batch.len(), 0);
+        for (part, checked, part_signature_us) in parts {
+            let (part_results, inserted_count) = self.mempool.commit_batch(part, checked);
+            results.extend(part_results);
+            charged_count -= inserted_count;
+            signature_us = signature_us.max(part_signature_us);
+        }
+        let charged_percent = (charged_count * 100).div_ceil(batch.len()) as u64;
         let mut results = results.into_iter();
         for request in requests {
             drop(request.queue_space);
@@ -240,11 +254,12 @@ impl Worker {
                 .reply
                 .send(results.by_ref().take(request.transactions.len()).collect());
         }
-        let serial_us = wall_clock
+        let other_us = wall_clock
             .now_us()
             .saturating_sub(start_us)
             .saturating_sub(signature_us);
-        let busy_us = signature_us.saturating_add(serial_us / self.worker_count);
+        let busy_us = signature_us
+            .saturating_add(other_us.saturating_mul(part_count as u64) / self.core_count);
         busy_us.saturating_mul(charged_percent) / 100
     }
 }

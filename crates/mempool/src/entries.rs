@@ -1,6 +1,6 @@
 //! The pooled transactions, their pending bills and the capacity limits.
 
-use std::collections::{BTreeMap, hash_map};
+use std::collections::BTreeMap;
 
 use ahash::{HashMap, HashSet};
 use meterchain_types::{
@@ -9,7 +9,7 @@ use meterchain_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::Lane;
-use crate::pending_bills::{Allowances, PendingBills};
+use crate::pending_bills::{Allowances, PendingBills, SenderTotals};
 
 /// The pool is nearly full when less than this fraction of it is free.
 const NEARLY_FULL_DIVISOR: usize = 4;
@@ -22,21 +22,29 @@ const OTHER_LANES_DIVISOR: usize = 2;
 /// The invalid transactions that are kept beside the pool have at most this fraction of its bytes.
 const INVALIDATED_BYTES_DIVISOR: usize = 4;
 
+/// The default capacity holds what a core finalizes in about five seconds.
+const TRANSACTIONS_PER_CORE: usize = 100_000;
+const BYTES_PER_CORE: usize = 32 << 20;
+const MIN_SCALED_CORE_COUNT: usize = 2;
+const MAX_SCALED_CORE_COUNT: usize = 16;
+
 /// The capacity of the mempool.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, documented::DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct MempoolConfig {
-    /// The maximum number of pending transactions.
+    /// The maximum number of pending transactions. The default follows the number of cores.
     pub max_transactions: usize,
-    /// The maximum total encoded size of the pending transactions.
+    /// The maximum total encoded size of the pending transactions. The default follows the number of cores.
     pub max_bytes: usize,
 }
 
 impl Default for MempoolConfig {
     fn default() -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let scale = core_count.clamp(MIN_SCALED_CORE_COUNT, MAX_SCALED_CORE_COUNT);
         Self {
-            max_transactions: 200_000,
-            max_bytes: 64 << 20,
+            max_transactions: scale * TRANSACTIONS_PER_CORE,
+            max_bytes: scale * BYTES_PER_CORE,
         }
     }
 }
@@ -75,6 +83,8 @@ pub(crate) struct Entry {
     pub light_cost_ns: u64,
     /// The end of its session, or `u64::MAX` for full keys.
     pub last_valid_slot: u64,
+    /// The first slot whose block could hold it, by this node's clock.
+    pub first_slot: u64,
     pub transaction: SignedTransaction,
 }
 
@@ -95,7 +105,6 @@ pub(crate) struct Entries {
     totals: MempoolStatus,
     lane_totals: [MempoolStatus; Lane::ALL.len()],
     bills: PendingBills,
-    sender_totals: HashMap<Name, MempoolStatus>,
     /// The latest valid copy of an entry that has other keys, another limit or other options.
     spare_copies: HashMap<TransactionId, SpareCopy>,
     /// The unexpired transactions whose entries became invalid. They stay pending, since they run
@@ -128,7 +137,7 @@ impl Space {
     fn check_limits(
         &self,
         transaction: &SignedTransaction,
-        sender: &MempoolStatus,
+        sender: &SenderTotals,
     ) -> Result<(), Refusal> {
         if self.get_free(0) == 0 || self.get_free(1) < transaction.as_bytes().len() {
             return Err(Refusal::MempoolFull {});
@@ -157,6 +166,16 @@ impl Entries {
         &self.queues[lane as usize]
     }
 
+    /// Returns the sequence number of the next entry.
+    pub fn get_next_sequence(&self) -> u64 {
+        self.next_sequence
+    }
+
+    /// Returns the number of entries of `sender`.
+    pub fn get_sender_count(&self, sender: &Name) -> u64 {
+        self.bills.get_sender_totals(sender).pending_count as u64
+    }
+
     pub fn contains(&self, id: &TransactionId) -> bool {
         self.by_id.contains_key(id)
     }
@@ -174,6 +193,12 @@ impl Entries {
     pub fn contains_body(&self, transaction: &SignedTransaction) -> bool {
         (self.get_pending(&transaction.id()))
             .is_some_and(|entry| entry.body() == transaction.body())
+    }
+
+    /// Like [`Self::contains_body`], for a transaction whose id has no entry.
+    pub fn contains_invalidated_body(&self, transaction: &SignedTransaction) -> bool {
+        (self.invalidated.get(&transaction.id()))
+            .is_some_and(|kept| kept.body() == transaction.body())
     }
 
     /// Returns whether a pending transaction or its spare copy has the body and the keys of `transaction`.
@@ -282,8 +307,7 @@ impl Entries {
         lane: Lane,
         allowances: Option<Allowances>,
     ) -> Result<(), Refusal> {
-        let sender = self.sender_totals.get(&transaction.sender);
-        let sender = sender.copied().unwrap_or_default();
+        let sender = self.bills.get_sender_totals(&transaction.sender);
         let space = self.get_space(config);
         space.check_limits(transaction, &sender)?;
         let capacity = space.capacity.map(|total| total / OTHER_LANES_DIVISOR);
@@ -303,53 +327,28 @@ impl Entries {
         })
     }
 
-    /// Adds `transaction`, which must have passed [`Self::check_limits`], unless its id is present.
-    pub fn insert(
-        &mut self,
-        transaction: SignedTransaction,
-        lane: Lane,
-        light_cost_ns: u64,
-        last_valid_slot: u64,
-        sponsored_us: u64,
-    ) {
-        if self.contains(&transaction.id()) {
-            return;
-        }
-        self.remove_invalidated(&transaction.id());
-        self.totals.add_transaction(&transaction);
-        self.bills.add_bill(&transaction, sponsored_us);
-        let sender_totals = self.sender_totals.entry(transaction.sender).or_default();
-        sender_totals.add_transaction(&transaction);
-        let entry = Entry {
-            id: transaction.id(),
-            sender: transaction.sender,
-            byte_count: transaction.as_bytes().len(),
-            light_cost_ns,
-            last_valid_slot,
-            transaction,
-        };
+    /// Adds `entry`, which must have passed [`Self::check_limits`] and whose id must have none.
+    pub fn insert(&mut self, entry: Entry, lane: Lane, sponsored_us: u64) {
+        let transaction = &entry.transaction;
+        self.remove_invalidated(&entry.id);
+        self.totals.add_transaction(transaction);
+        self.bills.add_bill(transaction, sponsored_us);
         self.link_entry(lane as usize, self.next_sequence, entry);
         self.next_sequence += 1;
     }
 
     /// Removes the entry with the id `id`, if there is one, and releases its pending bill. Returns
-    /// its lane.
-    pub fn remove(&mut self, id: &TransactionId) -> Option<Lane> {
-        let Some((queue_index, _, Entry { transaction, .. })) = self.unlink_entry(id) else {
+    /// it with its lane.
+    pub fn remove(&mut self, id: &TransactionId) -> Option<(Lane, Entry)> {
+        let Some((queue_index, _, entry)) = self.unlink_entry(id) else {
             self.remove_invalidated(id);
             return None;
         };
+        let transaction = &entry.transaction;
         self.spare_copies.remove(id);
-        self.totals.subtract_transaction(&transaction);
-        self.bills.release_bill(&transaction);
-        if let hash_map::Entry::Occupied(mut totals) = self.sender_totals.entry(transaction.sender)
-        {
-            totals.get_mut().subtract_transaction(&transaction);
-            if totals.get().pending_count == 0 {
-                totals.remove();
-            }
-        }
-        Some(Lane::ALL[queue_index])
+        self.totals.subtract_transaction(transaction);
+        self.bills.release_bill(transaction);
+        Some((Lane::ALL[queue_index], entry))
     }
 
     pub fn move_entry(&mut self, id: &TransactionId, lane: Lane) {

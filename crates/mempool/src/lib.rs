@@ -4,16 +4,20 @@
 //! create or release a pending bill. Nothing here affects the validity of a block.
 
 mod admission;
+mod admission_control;
+mod checks;
 mod cpu_budget;
 mod deployments;
 mod entries;
 mod mempool;
 mod pending_bills;
+mod pool;
 mod revalidation;
 mod selection;
 
 pub use admission::{Admission, AdmissionConfig};
+pub use checks::{AdmissionResult, Origin};
 pub use entries::{MempoolConfig, MempoolStatus};
-pub use mempool::{AdmissionResult, Mempool, Origin};
+pub use mempool::Mempool;
 pub use meterchain_leader::cost::Lane;
-pub use selection::{Cursor, SelectionLimit};
+pub use selection::{Cursor, Selected, SelectionLimit};

@@ -2,118 +2,44 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
+use ahash::HashSet;
 use meterchain_chain::ChainState;
-use meterchain_crypto::TransactionVerifier;
 use meterchain_leader::cost::{CostLedger, Lane};
 use meterchain_leader::scheduler::Candidate;
-use meterchain_types::{Block, LocalFault, Name, Refusal, SignedTransaction, TransactionId};
+use meterchain_types::{Block, Name, SignedTransaction, TransactionId, get_slot};
 use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 
+use crate::checks::read_sponsored_us;
 use crate::deployments::{DeploymentChecker, is_deployment};
-use crate::entries::Entries;
-use crate::pending_bills::Allowances;
+use crate::entries::Entry;
+use crate::pool::{Pool, StateLimits};
 use crate::revalidation::{list_affected_entries, list_changed_accounts, revalidate_entries};
-use crate::{Cursor, MempoolConfig, MempoolStatus, SelectionLimit};
+use crate::{Cursor, MempoolConfig, MempoolStatus, Selected, SelectionLimit};
 
 /// Finalization releases the lock after this many removals, so that a leader can keep selecting.
 const REMOVALS_PER_LOCK: usize = 512;
-/// The pool has a backlog when more than this fraction of its entries is in use.
-const BACKLOG_DIVISOR: usize = 4;
-
-/// Who submitted a transaction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Origin {
-    /// A client of this node.
-    Client,
-    /// A client of this node, while the node's final block is not recent. The allowance is not
-    /// checked, and any other refusal that depends on the state becomes [`Refusal::NotReady`].
-    StaleClient,
-    /// A follower that has already accepted it. It gets no refusal that a block can record as a
-    /// receipt instead, because the follower's client waits for a final answer.
-    Relay,
-}
-
-/// The answer to one submitted transaction.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum AdmissionResult {
-    /// A transaction with this id is in the pool, or is kept beside it until its keys are valid again.
-    Pending,
-    /// A transaction with this id is in a final block.
-    Final,
-    /// The transaction was not added and left no pending bill.
-    Refused(Refusal),
-}
 
 /// The pending transactions of this node. Clones share one pool.
 #[derive(Clone)]
 pub struct Mempool {
-    pool: Arc<RwLock<Pool>>,
+    pub(crate) pool: Arc<RwLock<Pool>>,
     admitted_count: watch::Sender<u64>,
     /// The height of `Pool::final_state`, for callers that must not wait for the lock.
     final_height: Arc<AtomicU64>,
     /// Held for writing while `pool` has transactions that its final state has already charged.
     /// Admission waits for it, so that it counts no bill twice. It is locked before `pool`.
-    finalization: Arc<RwLock<()>>,
-    deployments: Arc<DeploymentChecker>,
+    pub(crate) finalization: Arc<RwLock<()>>,
+    pub(crate) deployments: Arc<DeploymentChecker>,
 }
-
-struct Pool {
-    config: MempoolConfig,
-    final_state: ChainState,
-    entries: Entries,
-    ledger: CostLedger,
-    /// By lane.
-    included_counts: [u64; Lane::ALL.len()],
-}
-
-/// What the final state permits a transaction.
-#[derive(Clone, Copy, Default)]
-struct StateLimits {
-    /// What remains of the payer's allowance, unless the pending bills are not checked.
-    payer_us: Option<u64>,
-    /// What remains of the sender's limit with its sponsor.
-    sponsored_us: u64,
-    last_valid_slot: u64,
-}
-
-/// What the node stores under the id of a submitted transaction.
-#[derive(Clone, Copy)]
-enum StoredCopy {
-    None,
-    /// A valid copy, or one with the same body and keys.
-    Equivalent,
-    /// An invalid copy with another body or other keys.
-    OtherInvalid,
-}
-
-impl StoredCopy {
-    /// Returns whether the stored copy runs whenever the one that got `refusal` could.
-    fn overrides_refusal(self, refusal: &Refusal) -> bool {
-        match self {
-            Self::None => false,
-            Self::Equivalent => true,
-            Self::OtherInvalid => matches!(refusal, Refusal::InvalidSignature {}),
-        }
-    }
-}
-
-/// The limits if a transaction has passed so far, or its answer.
-type Check = Result<StateLimits, AdmissionResult>;
 
 impl Mempool {
     /// Creates an empty pool on top of `final_state`.
     pub fn new(config: MempoolConfig, final_state: ChainState) -> Self {
-        let ledger = CostLedger::new(&final_state.epoch);
         let final_height = Arc::new(final_state.header.height.into());
-        let pool = Pool {
-            config,
-            final_state,
-            entries: Entries::default(),
-            ledger,
-            included_counts: Default::default(),
-        };
+        let pool = Pool::new(config, final_state);
         Self {
             pool: Arc::new(RwLock::new(pool)),
             admitted_count: watch::Sender::new(0),
@@ -126,6 +52,9 @@ impl Mempool {
     /// Removes what the final `block` includes, has outlived or has invalidated; `state` is the state after it.
     /// Heights may be skipped, as after a snapshot. A block at or below the last height is ignored.
     pub fn apply_final(&self, block: &Block, state: &ChainState) {
+        let entries = block.entries.iter();
+        let ids: Vec<_> = entries.map(|entry| entry.transaction.id()).collect();
+        let changed_accounts = list_changed_accounts(block);
         let finalization = self.finalization.write();
         let mut pool = self.pool.write();
         let height_step = block
@@ -136,7 +65,7 @@ impl Mempool {
             return;
         }
         // The state is replaced first, so it refuses every id that leaves the pool below.
-        let previous_state = std::mem::replace(&mut pool.final_state, state.clone());
+        let previous_state = pool.replace_state(state.clone());
         self.final_height
             .store(state.header.height, Ordering::Release);
         drop(pool);
@@ -145,36 +74,41 @@ impl Mempool {
             id.expiry_slot() < block.header.slot || (height_step > 1 && state.history.contains(id))
         });
         self.remove_entries(&outlived_ids, false);
-        let entries = block.entries.iter();
-        let ids: Vec<_> = entries.map(|entry| entry.transaction.id()).collect();
-        self.remove_entries(&ids, true);
+        let included_entries = self.remove_entries(&ids, true);
+        let inclusions =
+            Vec::from_iter((included_entries.iter()).map(|entry| (entry.sender, entry.first_slot)));
+        self.pool.write().update_windows(&inclusions);
         let is_known_change = height_step == 1
             && previous_state.epoch.epoch == state.epoch.epoch
             && previous_state.header.incarnation == state.header.incarnation;
-        self.remove_invalid_entries(state, is_known_change.then_some(block));
+        self.remove_invalid_entries(state, is_known_change.then_some(changed_accounts));
         drop(finalization);
         self.update_lanes();
         // Freeing a state can take milliseconds, so it is done last and without the lock.
-        drop(previous_state);
+        drop((previous_state, included_entries));
     }
 
-    fn remove_entries(&self, ids: &[TransactionId], is_included: bool) {
+    /// Returns the removed entries, so that they are freed without the lock.
+    fn remove_entries(&self, ids: &[TransactionId], is_included: bool) -> Vec<Entry> {
+        let mut entries = Vec::new();
         for ids in ids.chunks(REMOVALS_PER_LOCK) {
             let mut pool = self.pool.write();
             for id in ids {
-                if let Some(lane) = pool.entries.remove(id) {
+                if let Some((lane, entry)) = pool.entries.remove(id) {
                     pool.included_counts[lane as usize] += u64::from(is_included);
+                    entries.push(entry);
                 }
             }
             RwLockWriteGuard::unlock_fair(pool);
         }
+        entries
     }
 
     /// Replaces each entry that is invalid after `state` with its spare copy, or removes it. Without
-    /// `block`, any account may have changed.
-    fn remove_invalid_entries(&self, state: &ChainState, block: Option<&Block>) {
+    /// `changed_accounts`, any account may have changed.
+    fn remove_invalid_entries(&self, state: &ChainState, changed_accounts: Option<HashSet<Name>>) {
         let deferred_senders = std::mem::take(&mut self.pool.write().entries.deferred_senders);
-        let accounts = block.map(|block| &list_changed_accounts(block) | &deferred_senders);
+        let accounts = changed_accounts.map(|accounts| &accounts | &deferred_senders);
         let entries = list_affected_entries(&self.pool.read().entries, state, accounts);
         let mut replaced_count = 0;
         for results in revalidate_entries(state, entries).chunks(REMOVALS_PER_LOCK) {
@@ -187,7 +121,10 @@ impl Mempool {
                         pool.entries.set_last_valid_slot(id, *slot);
                     }
                     // An entry that is valid again needs room in the pool.
-                    Some((copy, _)) if pool.check_limits(copy, StateLimits::default()).is_err() => {
+                    Some((copy, _))
+                        if !pool.entries.contains(id)
+                            && pool.check_limits(copy, StateLimits::default()).is_err() =>
+                    {
                         pool.entries.deferred_senders.insert(copy.sender);
                     }
                     Some((copy, slot)) => {
@@ -211,7 +148,7 @@ impl Mempool {
         self.publish_admissions(replaced_count);
     }
 
-    fn publish_admissions(&self, inserted_count: usize) {
+    pub(crate) fn publish_admissions(&self, inserted_count: usize) {
         if inserted_count > 0 {
             self.admitted_count
                 .send_modify(|count| *count += inserted_count as u64);
@@ -271,7 +208,7 @@ impl Mempool {
             return;
         }
         let moves = Vec::from_iter(pool.entries.iter().filter_map(|(previous_lane, entry)| {
-            let lane = pool.select_lane(&entry.transaction);
+            let lane = pool.ledger.read_costs().select_lane(&entry.transaction);
             (lane != previous_lane).then_some((entry.id, lane))
         }));
         drop(pool);
@@ -312,11 +249,6 @@ impl Mempool {
         pool.entries.is_nearly_full(&pool.config)
     }
 
-    pub(crate) fn has_backlog(&self) -> bool {
-        let pool = self.pool.read();
-        pool.entries.get_totals().pending_count > pool.config.max_transactions / BACKLOG_DIVISOR
-    }
-
     /// Returns a receiver of the number of transactions admitted so far.
     pub fn subscribe(&self) -> watch::Receiver<u64> {
         self.admitted_count.subscribe()
@@ -330,254 +262,48 @@ impl Mempool {
         limit: impl Into<SelectionLimit>,
         skip: impl Fn(&TransactionId) -> bool,
     ) -> Vec<SignedTransaction> {
-        let pool = self.pool.read();
-        cursor.select(&pool.entries, &pool.ledger.read_costs(), limit.into(), skip)
+        let selection = self.select_with_overdue(cursor, limit, skip).into_iter();
+        selection.map(|selected| selected.transaction).collect()
     }
 
-    /// Admits `batch` on the calling thread, with no CPU budget, and returns the answers in order.
-    /// Signatures are verified last, and without the lock.
-    pub fn admit(
+    /// Like [`Self::select`], and tells which of them are overdue.
+    pub fn select_with_overdue(
         &self,
-        batch: &[(&SignedTransaction, Origin)],
-        verifier: &TransactionVerifier,
-    ) -> Vec<AdmissionResult> {
-        self.admit_with(batch, |transactions| verifier.verify(transactions))
-            .0
+        cursor: &mut Cursor,
+        limit: impl Into<SelectionLimit>,
+        skip: impl Fn(&TransactionId) -> bool,
+    ) -> Vec<Selected> {
+        cursor.select(&self.pool.read(), limit.into(), skip)
     }
 
-    /// Returns the answers and the number of transactions that entered the pool.
-    pub(crate) fn admit_with(
-        &self,
-        batch: &[(&SignedTransaction, Origin)],
-        verify_signatures: impl FnOnce(&[&SignedTransaction]) -> Vec<bool>,
-    ) -> (Vec<AdmissionResult>, usize) {
-        SignedTransaction::prefetch_all(batch.iter().map(|(transaction, _)| *transaction));
+    /// Returns the light transactions from `next_sequence` on, in the order of their admission, and
+    /// advances it. A transaction's sequence number is the number of those admitted before it.
+    pub fn list_arrivals(&self, next_sequence: &mut u64) -> Vec<SignedTransaction> {
+        let entries = &self.pool.read().entries;
+        let first_sequence = std::mem::replace(next_sequence, entries.get_next_sequence());
+        let arrivals = entries.get_lane(Lane::Light).range(first_sequence..);
+        arrivals
+            .map(|(_, entry)| entry.transaction.clone())
+            .collect()
+    }
+
+    /// Sets the time at which the next transactions arrive.
+    pub fn set_time(&self, wall_us: u64) {
+        let slot = get_slot(wall_us) + 1;
+        if self.pool.read().control.get_clock_slot() != slot {
+            self.pool.write().control.set_clock_slot(slot);
+        }
+    }
+
+    /// Sets the round trip to a typical leader, which is no sign of overload.
+    pub fn set_path_delay(&self, round_trip: Duration) {
+        self.pool.write().control.set_path_delay(round_trip);
+    }
+
+    /// Returns when the pool is expected to have room for another transaction of `sender`.
+    pub fn compute_retry_delay(&self, sender: &Name) -> Duration {
         let pool = self.pool.read();
-        let state = pool.final_state.clone();
-        let (mut checks, stored_copies): (Vec<Check>, Vec<StoredCopy>) = (batch.iter())
-            .map(|(transaction, _)| {
-                let check = pool.check_not_pending(transaction);
-                (
-                    check.map(|()| StateLimits::default()),
-                    pool.find_stored_copy(transaction),
-                )
-            })
-            .unzip();
-        drop(pool);
-        refine_checks(&mut checks, batch, |transaction, origin, _| {
-            check_against_state(&state, transaction, origin)
-        });
-        let mut unverified = Vec::new();
-        {
-            let _finalization = self.finalization.read();
-            let pool = self.pool.read();
-            refine_checks(&mut checks, batch, |transaction, _, limits| {
-                pool.check_limits(transaction, limits)
-                    .inspect(|_| unverified.push(transaction))
-            });
-        }
-        let mut verdicts = verify_signatures(&unverified).into_iter();
-        refine_checks(&mut checks, batch, |_, _, limits| match verdicts.next() {
-            Some(true) => Ok(limits),
-            _ => Err(AdmissionResult::Refused(Refusal::InvalidSignature {})),
-        });
-        refine_checks(&mut checks, batch, |transaction, origin, limits| {
-            // The body of a pending transaction has passed.
-            if is_deployment(transaction) && self.pool.read().entries.contains_body(transaction) {
-                return Ok(limits);
-            }
-            match (
-                self.deployments.check_transaction(&state, transaction),
-                origin,
-            ) {
-                (Ok(()), _) => Ok(limits),
-                (Err(_), Origin::StaleClient) => {
-                    Err(AdmissionResult::Refused(Refusal::NotReady {}))
-                }
-                (Err(refusal), _) => Err(AdmissionResult::Refused(refusal)),
-            }
-        });
-        let mut inserted_count = 0;
-        if checks.iter().any(Check::is_ok) {
-            let _finalization = self.finalization.read();
-            let mut pool = self.pool.write();
-            refine_checks(&mut checks, batch, |transaction, origin, mut limits| {
-                pool.check_not_pending(transaction)?;
-                if pool.final_state.header.height != state.header.height {
-                    limits = check_against_state(&pool.final_state, transaction, origin)?;
-                }
-                pool.check_limits(transaction, limits)?;
-                if pool.entries.contains(&transaction.id()) {
-                    pool.entries.set_spare_copy(transaction);
-                } else {
-                    pool.insert_entry(transaction, limits);
-                    inserted_count += 1;
-                }
-                Ok(limits)
-            });
-        }
-        self.publish_admissions(inserted_count);
-        let results = (checks.into_iter().zip(stored_copies)).map(|(check, copy)| match check {
-            Err(AdmissionResult::Refused(refusal)) if copy.overrides_refusal(&refusal) => {
-                AdmissionResult::Pending
-            }
-            Ok(_) => AdmissionResult::Pending,
-            Err(result) => result,
-        });
-        (results.collect(), inserted_count)
+        let sender_count = pool.entries.get_sender_count(sender);
+        (pool.control).compute_retry_delay(sender, sender_count, pool.get_pending_count())
     }
-
-    /// Answers `refusal` for each of `transactions` that is neither pending nor final.
-    pub(crate) fn refuse_unknown(
-        &self,
-        transactions: &[SignedTransaction],
-        refusal: &Refusal,
-    ) -> Vec<AdmissionResult> {
-        let pool = self.pool.read();
-        let get_result = |transaction| match (
-            pool.find_stored_copy(transaction)
-                .overrides_refusal(refusal),
-            pool.final_state.history.contains(&transaction.id()),
-        ) {
-            (true, _) => AdmissionResult::Pending,
-            (_, true) => AdmissionResult::Final,
-            _ => AdmissionResult::Refused(refusal.clone()),
-        };
-        transactions.iter().map(get_result).collect()
-    }
-}
-
-impl Pool {
-    fn find_stored_copy(&self, transaction: &SignedTransaction) -> StoredCopy {
-        let id = transaction.id();
-        if !self.entries.is_pending(&id) {
-            StoredCopy::None
-        } else if self.entries.contains(&id) || self.entries.contains_copy(transaction) {
-            StoredCopy::Equivalent
-        } else {
-            StoredCopy::OtherInvalid
-        }
-    }
-
-    /// A copy that differs in what the id does not cover passes.
-    fn check_not_pending(&self, transaction: &SignedTransaction) -> Result<(), AdmissionResult> {
-        if self.entries.contains(&transaction.id()) && self.entries.contains_copy(transaction) {
-            Err(AdmissionResult::Pending)
-        } else {
-            Ok(())
-        }
-    }
-
-    fn insert_entry(&mut self, transaction: &SignedTransaction, limits: StateLimits) {
-        let lane = self.select_lane(transaction);
-        if lane == Lane::Uncharged {
-            self.ledger.record_admission(transaction);
-        }
-        let estimate = (self.ledger.read_costs()).estimate_cost(transaction, Lane::Light);
-        (self.entries).insert(
-            transaction.clone(),
-            lane,
-            estimate.cost_ns,
-            limits.last_valid_slot,
-            limits.sponsored_us,
-        );
-    }
-
-    fn select_lane(&self, transaction: &SignedTransaction) -> Lane {
-        self.ledger.read_costs().select_lane(transaction)
-    }
-
-    fn check_limits(&self, transaction: &SignedTransaction, limits: StateLimits) -> Check {
-        if self.entries.contains(&transaction.id()) {
-            return Ok(limits);
-        }
-        // A pending body has passed this check once, so its block decides whether the allowance suffices.
-        let payer_us = (limits.payer_us).filter(|_| !self.entries.contains_body(transaction));
-        let allowances = payer_us.map(|payer_us| Allowances {
-            payer_us,
-            sponsored_us: limits.sponsored_us,
-        });
-        let lane = self.select_lane(transaction);
-        self.ledger
-            .read_costs()
-            .check_admission(transaction)
-            .map_err(AdmissionResult::Refused)?;
-        self.entries
-            .check_limits(&self.config, transaction, lane, allowances)
-            .map_err(AdmissionResult::Refused)?;
-        Ok(limits)
-    }
-}
-
-/// Applies `next_check` to each transaction that has passed so far.
-fn refine_checks<'a>(
-    checks: &mut [Check],
-    batch: &[(&'a SignedTransaction, Origin)],
-    mut next_check: impl FnMut(&'a SignedTransaction, Origin, StateLimits) -> Check,
-) {
-    for (check, (transaction, origin)) in checks.iter_mut().zip(batch) {
-        if let Ok(limits) = *check {
-            *check = next_check(transaction, *origin, limits);
-        }
-    }
-}
-
-fn read_sponsored_us(
-    state: &ChainState,
-    transaction: &SignedTransaction,
-) -> Result<u64, LocalFault> {
-    match &transaction.options.sponsor {
-        Some(sponsor) => state.get_sponsored_available_us(sponsor, &transaction.sender),
-        None => Ok(u64::MAX),
-    }
-}
-
-/// The checks whose answer depends only on the final block, and so is the same at every node.
-fn check_against_state(
-    state: &ChainState,
-    transaction: &SignedTransaction,
-    origin: Origin,
-) -> Check {
-    if state.history.contains(&transaction.id()) {
-        return Err(AdmissionResult::Final);
-    }
-    let read_limits = || {
-        let sender = state.get_account(&transaction.sender)?;
-        let slot = sender.and_then(|sender| state.find_last_valid_slot(transaction, &sender));
-        Ok((
-            state.check_admission(transaction)?,
-            read_sponsored_us(state, transaction)?,
-            slot.unwrap_or(0),
-        ))
-    };
-    let (verdict, sponsored_us, last_valid_slot) =
-        read_limits().unwrap_or_else(|fault: LocalFault| {
-            tracing::error!(%fault, "admission cannot read the final state");
-            (Err(Refusal::NotReady {}), 0, 0)
-        });
-    let payer_us = match (verdict, origin) {
-        (Ok(payer_us), Origin::Client) => Ok(Some(payer_us)),
-        (Ok(_), _) => Ok(None),
-        (Err(Refusal::AllowanceExceeded { .. }), Origin::Relay | Origin::StaleClient) => Ok(None),
-        (
-            Err(
-                Refusal::ContractPaused { .. }
-                | Refusal::AbiMismatch { .. }
-                | Refusal::NotSponsored { .. },
-            ),
-            Origin::Relay,
-        ) => Ok(None),
-        // Later blocks cannot change these two. Any other `Malformed` depends on the protocol version.
-        (Err(refusal @ Refusal::Expired { .. }), _) => Err(AdmissionResult::Refused(refusal)),
-        (Err(refusal @ Refusal::Malformed { .. }), _) if transaction.check_limits().is_err() => {
-            Err(AdmissionResult::Refused(refusal))
-        }
-        (Err(_), Origin::StaleClient) => Err(AdmissionResult::Refused(Refusal::NotReady {})),
-        (Err(refusal), _) => Err(AdmissionResult::Refused(refusal)),
-    }?;
-    Ok(StateLimits {
-        payer_us,
-        sponsored_us,
-        last_valid_slot,
-    })
 }

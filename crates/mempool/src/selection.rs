@@ -1,14 +1,17 @@
 //! The order in which pending transactions are offered to a leader or to a relay parent.
 
+use std::collections::VecDeque;
+
 use ahash::HashSet;
 use meterchain_leader::cost::{Costs, Lane, MIN_RECORDED_NS};
 use meterchain_leader::fair_queue::{Estimate, FairQueue};
 use meterchain_types::{SignedTransaction, TransactionId};
 
-use crate::entries::{Entries, Entry};
+use crate::entries::Entry;
+use crate::pool::Pool;
 
 /// An expensive entry is returned after at most this many others. Cheap ones would otherwise use
-/// all of a leader's credit, and keep expensive ones from their share of its block.
+/// all of an offer, and keep expensive ones from their share of its block.
 const MAX_CHEAP_RUN_LENGTH: usize = 8;
 
 /// The most that one selection returns.
@@ -29,17 +32,29 @@ impl From<usize> for SelectionLimit {
     }
 }
 
+/// A pending transaction that a [`Cursor`] has returned.
+pub struct Selected {
+    /// The transaction.
+    pub transaction: SignedTransaction,
+    /// Whether so many blocks have passed it over that its age should count before its sender's usage.
+    pub is_overdue: bool,
+}
+
 /// One traversal of a lane. It returns each entry at most once, later arrivals included, and gives
-/// each sender an equal share by estimated cost.
+/// each sender an equal share by estimated cost. Every second entry is the oldest overdue one.
 pub struct Cursor {
     lane: Lane,
     next_sequence: u64,
     end_sequence: u64,
     /// The entries that are visited and not yet returned.
     queue: FairQueue<Position>,
-    /// The expensive ones among them in the light lane, which either queue can return.
+    /// The expensive ones among them in the light lane.
     expensive_queue: FairQueue<Position>,
-    expensive_sequences: HashSet<u64>,
+    /// The overdue ones among them in the light lane, oldest first.
+    overdue_queue: VecDeque<Position>,
+    is_overdue_due: bool,
+    /// The entries that are in several of those queues, and that none has returned.
+    shared_sequences: HashSet<u64>,
     /// The entries that were returned since the last expensive one.
     cheap_run_length: usize,
     /// The entries that [`Self::reset_usage`] has taken out of the queues.
@@ -50,6 +65,13 @@ pub struct Cursor {
 struct Position {
     sequence: u64,
     is_expensive: bool,
+    is_overdue: bool,
+}
+
+impl Position {
+    fn is_shared(self) -> bool {
+        self.is_expensive || self.is_overdue
+    }
 }
 
 impl Default for Cursor {
@@ -67,7 +89,9 @@ impl Cursor {
             end_sequence: u64::MAX,
             queue: FairQueue::default(),
             expensive_queue: FairQueue::default(),
-            expensive_sequences: HashSet::default(),
+            overdue_queue: VecDeque::new(),
+            is_overdue_due: false,
+            shared_sequences: HashSet::default(),
             cheap_run_length: 0,
             requeued_sequences: Vec::new(),
         }
@@ -84,19 +108,20 @@ impl Cursor {
     /// Forgets what each sender has been given. A traversal that spans many blocks must do so, or
     /// regular senders would wait behind every new one.
     pub fn reset_usage(&mut self) {
-        let expensive_sequences = std::mem::take(&mut self.expensive_sequences);
+        let shared_sequences = std::mem::take(&mut self.shared_sequences);
         let positions = std::mem::take(&mut self.queue)
             .into_values()
             .filter(|position| {
-                !position.is_expensive || expensive_sequences.contains(&position.sequence)
+                !position.is_shared() || shared_sequences.contains(&position.sequence)
             });
         self.requeued_sequences
             .extend(positions.map(|position| position.sequence));
         self.requeued_sequences.sort_unstable();
         self.expensive_queue = FairQueue::default();
+        self.overdue_queue.clear();
     }
 
-    fn push_entry(&mut self, sequence: u64, entry: &Entry, costs: &Costs) {
+    fn push_entry(&mut self, sequence: u64, entry: &Entry, pool: &Pool, costs: &Costs) {
         let estimate = match self.lane {
             Lane::Light => Estimate {
                 initial_ns: costs.get_sender_used_ns(&entry.sender),
@@ -109,64 +134,77 @@ impl Cursor {
         let position = Position {
             sequence,
             is_expensive,
+            is_overdue: self.lane == Lane::Light && pool.control.is_overdue(entry.first_slot),
         };
         self.queue.push(entry.sender, estimate, sequence, position);
         if is_expensive {
-            self.expensive_queue
-                .push(entry.sender, estimate, sequence, position);
-            self.expensive_sequences.insert(sequence);
+            (self.expensive_queue).push(entry.sender, estimate, sequence, position);
+        }
+        if position.is_overdue {
+            self.overdue_queue.push_back(position);
+        }
+        if position.is_shared() {
+            self.shared_sequences.insert(sequence);
         }
     }
 
-    fn pop_sequence(&mut self) -> Option<u64> {
+    fn pop_position(&mut self) -> Option<Position> {
         loop {
-            let is_expensive_due = self.cheap_run_length >= MAX_CHEAP_RUN_LENGTH
-                && !self.expensive_sequences.is_empty();
-            let position = match is_expensive_due {
-                true => self.expensive_queue.pop()?,
-                false => self.queue.pop()?,
-            };
-            if !position.is_expensive {
-                self.cheap_run_length += 1;
-            } else if self.expensive_sequences.remove(&position.sequence) {
-                self.cheap_run_length = 0;
-            } else {
+            let is_expensive_due = self.cheap_run_length >= MAX_CHEAP_RUN_LENGTH;
+            let position = (is_expensive_due
+                .then(|| self.expensive_queue.pop())
+                .flatten())
+            .or_else(|| self.overdue_queue.pop_front_if(|_| self.is_overdue_due))
+            .or_else(|| self.queue.pop())?;
+            if position.is_shared() && !self.shared_sequences.remove(&position.sequence) {
                 continue;
             }
-            return Some(position.sequence);
+            self.is_overdue_due = !self.is_overdue_due;
+            self.cheap_run_length = match position.is_expensive {
+                true => 0,
+                false => self.cheap_run_length + 1,
+            };
+            return Some(position);
         }
     }
 
     pub(crate) fn select(
         &mut self,
-        entries: &Entries,
-        costs: &Costs,
+        pool: &Pool,
         limit: SelectionLimit,
         skip: impl Fn(&TransactionId) -> bool,
-    ) -> Vec<SignedTransaction> {
-        let lane = entries.get_lane(self.lane);
+    ) -> Vec<Selected> {
+        let (lane, costs) = (pool.entries.get_lane(self.lane), pool.ledger.read_costs());
         for sequence in std::mem::take(&mut self.requeued_sequences) {
             if let Some(entry) = lane.get(&sequence) {
-                self.push_entry(sequence, entry, costs);
+                self.push_entry(sequence, entry, pool, &costs);
             }
         }
         for (&sequence, entry) in lane.range(self.next_sequence..self.end_sequence) {
             self.next_sequence = sequence + 1;
             if !skip(&entry.id) {
-                self.push_entry(sequence, entry, costs);
+                self.push_entry(sequence, entry, pool, &costs);
             }
         }
+        drop(costs);
         let (mut selected, mut byte_count) = (Vec::new(), 0);
         while selected.len() < limit.count
             && byte_count < limit.bytes
-            && let Some(sequence) = self.pop_sequence()
+            && let Some(position) = self.pop_position()
         {
-            if let Some(entry) = lane.get(&sequence).filter(|entry| !skip(&entry.id)) {
+            if let Some(entry) = lane
+                .get(&position.sequence)
+                .filter(|entry| !skip(&entry.id))
+            {
                 byte_count += entry.byte_count;
-                selected.push(&entry.transaction);
+                selected.push((&entry.transaction, position.is_overdue));
             }
         }
-        SignedTransaction::prefetch_all(selected.iter().copied());
-        selected.into_iter().cloned().collect()
+        SignedTransaction::prefetch_all(selected.iter().map(|(transaction, _)| *transaction));
+        let create_selected = |(transaction, is_overdue): (&SignedTransaction, _)| Selected {
+            transaction: transaction.clone(),
+            is_overdue,
+        };
+        selected.into_iter().map(create_selected).collect()
     }
 }

@@ -45,9 +45,10 @@ pub async fn admit_transactions(
     min_heights: MinHeights,
 ) -> Vec<TransactionResult> {
     let context = &*caller.context;
-    let ids_with_incarnations = Vec::from_iter((transactions.iter()).map(|transaction| {
+    let summaries = Vec::from_iter((transactions.iter()).map(|transaction| {
         (
             transaction.id(),
+            transaction.sender,
             transaction.options.incarnation.unwrap_or(0),
         )
     }));
@@ -59,11 +60,11 @@ pub async fn admit_transactions(
     };
     let head = context.source.get_head();
     let state = &head.chain_state;
-    // In a pool with room, the cause of `pending_limit` is the sender's allowance.
+    // In a pool with room, `pending_limit` concerns one sender, and others can share its connection.
     let is_nearly_full = LazyCell::new(|| context.services.mempool.is_nearly_full());
     let mut capacity_refusal_count = 0;
     let chain_incarnation = head.get_incarnation();
-    let describe_admission = |((id, incarnation), admission)| match admission {
+    let describe_admission = |((id, sender, incarnation), admission)| match admission {
         AdmissionResult::Pending => create_result(Some(id), TransactionStatus::Pending),
         // This node can have missed a recovery, so its blocks and slots decide nothing about `id`.
         _ if incarnation > chain_incarnation => {
@@ -83,18 +84,22 @@ pub async fn admit_transactions(
                 Refusal::PendingLimit { .. } => *is_nearly_full,
                 _ => false,
             });
-            let refusal = match refusal {
+            match refusal {
                 // Later blocks can already hold the sender's pending transactions.
                 Refusal::PendingLimit { .. } if was_stale || head.is_stale() => {
-                    Refusal::NotReady {}
+                    record_refusal(context, Some(id), Refusal::NotReady {})
                 }
-                refusal => refusal,
-            };
-            record_refusal(context, Some(id), refusal)
+                Refusal::PendingLimit { .. } | Refusal::MempoolFull {} => {
+                    (context.services.record_refusal)(refusal.code());
+                    let delay = context.services.mempool.compute_retry_delay(&sender);
+                    create_refused_result(Some(id), ApiError::from(refusal).with_retry_delay(delay))
+                }
+                refusal => record_refusal(context, Some(id), refusal),
+            }
         }
         _ => create_result(Some(id), TransactionStatus::Unknown),
     };
-    let results = (ids_with_incarnations.into_iter().zip(admissions))
+    let results = (summaries.into_iter().zip(admissions))
         .map(describe_admission)
         .collect();
     (context.refusal_budget).charge_refusals(

@@ -68,6 +68,10 @@ fn only_the_connection_that_floods_a_full_mempool_is_refused_before_parsing() {
             send_request(server.build_post("/v1/transactions", encode_batch(&flood))).await;
         assert_eq!(body["results"][999]["error"]["code"], "pending_limit");
         assert_eq!(
+            body["results"][999]["error"]["details"]["retry_after_ms"],
+            500
+        );
+        assert_eq!(
             get_error(server.build_post("/v1/transactions", "not JSON")).await,
             "503 overloaded"
         );

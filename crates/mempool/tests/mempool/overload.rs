@@ -190,6 +190,57 @@ fn varying_the_action_name_does_not_evade_the_throttle() {
     );
 }
 
+/// A block takes about ten of the calls, and each has a lifetime of 15 s.
+#[test]
+fn no_accepted_call_expires_in_a_lasting_overload_and_blocks_stay_full() {
+    let mut node = TestNode::with_defaults();
+    let (mut accepted_count, mut entry_counts) = (0, Vec::new());
+    while entry_counts.len() < 60 || node.mempool.get_status().pending_count > 0 {
+        let sign_call = |_| {
+            node.sign_modified(0, |body| {
+                body.action = "medium".parse().unwrap();
+                body.expiry_slot -= 90;
+            })
+        };
+        let call_count = if entry_counts.len() < 60 { 30 } else { 0 };
+        let codes = node.submit_batch(&Vec::from_iter((0..call_count).map(sign_call)));
+        accepted_count += codes.iter().filter(|code| **code == "pending").count();
+        entry_counts.push(node.produce_block().entries.len());
+    }
+    assert_eq!(
+        entry_counts.iter().sum::<usize>(),
+        accepted_count,
+        "{entry_counts:?}"
+    );
+    let (saturated_count, later_count) =
+        (entry_counts[3], entry_counts[10..60].iter().sum::<usize>());
+    assert!(later_count >= 45 * saturated_count, "{entry_counts:?}");
+}
+
+#[test]
+fn window_applies_before_the_signature_check_but_not_to_followers_or_other_senders() {
+    let mut node = TestNode::with_defaults();
+    let backlog = node.sign_calls([0; 20], "play");
+    submit_pending(&node, &backlog);
+    (0..3).for_each(|_| node.advance_slots(1));
+    let call = node.sign_call(0, "play");
+    let calls = [
+        corrupt_signature(&call),
+        backlog[0].clone(),
+        node.sign_call(1, "play"),
+    ];
+    assert_eq!(
+        node.submit_batch(&calls),
+        ["pending_limit", "pending", "pending"]
+    );
+    assert_eq!(
+        get_codes(&node.admit_from(Origin::Relay, &[call])),
+        ["pending"]
+    );
+    (0..8).for_each(|_| drop(node.produce_block()));
+    submit_pending(&node, &node.sign_calls([0; 20], "play"));
+}
+
 #[test]
 #[should_panic(expected = "known issue: accepted calls expire in a backlog")]
 fn known_issue_pool_accepts_no_more_than_blocks_can_hold_before_the_expiry() {

@@ -89,3 +89,24 @@ fn regular_sender_waits_behind_a_burst_unless_its_usage_is_reset() {
         assert_eq!(selected[expected_index].sender, get_player_name(0));
     }
 }
+
+#[test]
+fn every_second_entry_is_the_oldest_overdue_one() {
+    let mut node = TestNode::with_defaults();
+    let (backlog, others) = (
+        node.sign_calls([0; 4], "play"),
+        node.sign_calls(1..6, "play"),
+    );
+    submit_pending(&node, &backlog);
+    (0..4).for_each(|_| node.advance_slots(1));
+    submit_pending(&node, &others);
+    let selection = (node.mempool).select_with_overdue(&mut Cursor::default(), 99, |_| false);
+    let overdue_flags = Vec::from_iter(
+        selection
+            .iter()
+            .map(|selected| u8::from(selected.is_overdue)),
+    );
+    assert_eq!(overdue_flags, [1, 1, 0, 1, 0, 1, 0, 0, 0]);
+    let overdue = selection.iter().filter(|selected| selected.is_overdue);
+    assert!(overdue.map(|selected| &selected.transaction).eq(&backlog));
+}

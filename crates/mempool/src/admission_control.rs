@@ -1,0 +1,288 @@
+//! Refuses what blocks would not take within a few seconds.
+//!
+//! Nothing is refused until transactions are *late*: three blocks have passed them over, not counting
+//! what missed slots explain. Their senders then get a *window*, a multiple of what recent blocks
+//! took from them. If most of a block's transactions were late, the whole pool gets one too, of
+//! which a sender may fill less the more it has sent lately.
+
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use ahash::{HashMap, HashSet};
+use meterchain_types::timing::SLOT;
+use meterchain_types::{Name, Refusal};
+
+/// A transaction is late if the block this many slots after its first possible one lacks it.
+const LATE_SLOT_COUNT: u64 = 2;
+/// The same for an overdue one, which leaders take in the order of arrival. Senders that keep to
+/// their windows stay below it, so only the backlog from before the windows is overdue.
+const OVERDUE_SLOT_COUNT: u64 = 3;
+/// A sender may have this many blocks of service pending, besides those that are not final yet.
+const SENDER_WINDOW_BLOCKS: u64 = 2;
+/// The same for the pool, for a sender who has sent much and for one who has sent nothing.
+const MIN_POOL_WINDOW_BLOCKS: f64 = 0.5;
+const MAX_POOL_WINDOW_BLOCKS: f64 = 3.0;
+const MIN_SENDER_WINDOW: u64 = 8;
+const MIN_POOL_WINDOW: u64 = 1_024;
+/// A sender's admissions count for one to two periods of this many slots.
+const USAGE_PERIOD_SLOTS: u64 = 8;
+/// A window ends after this many blocks without a sign of overload.
+const WINDOW_LIFETIME_BLOCKS: u8 = 8;
+/// While the backlog shrinks, a transaction is late only this many slots later.
+const SHRINKING_SLOT_COUNT: u64 = 4;
+/// What remains after each other block of the extra wait that missed slots explain.
+const PAUSE_DECAY: f64 = 15.0 / 16.0;
+const MAX_PAUSE_SLOTS: f64 = 64.0;
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// How much of a sender's or the pool's transactions recent blocks took.
+#[derive(Clone, Copy, Default)]
+struct Window {
+    /// Follows an increase at once, and a decrease over several blocks.
+    count_per_block: u64,
+    remaining_blocks: u8,
+}
+
+impl Window {
+    fn record_block(&mut self, included_count: u64, is_overloaded: bool) {
+        self.count_per_block = included_count.max((included_count + 3 * self.count_per_block) / 4);
+        self.remaining_blocks = match is_overloaded {
+            true => WINDOW_LIFETIME_BLOCKS,
+            false => self.remaining_blocks.saturating_sub(1),
+        };
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct AdmissionControl {
+    final_slot: u64,
+    /// The next slot by this node's clock.
+    clock_slot: u64,
+    /// The extra slots that a transaction needs for its way to a leader.
+    path_slots: u64,
+    /// The extra slots that it may wait because of recent missed ones.
+    pause_slots: f64,
+    /// The pending transactions after the last block.
+    pool_count: u64,
+    /// Whether they were fewer than after the block before, without any window.
+    is_shrinking: bool,
+    senders: HashMap<Name, Window>,
+    pool: Window,
+    /// The admissions under the pool's window, in this period and the previous one.
+    usage_counts: [HashMap<Name, u64>; 2],
+    /// What the senders held beyond their windows at the last block. It does not count for the pool's.
+    excess_count: u64,
+    /// How many more transactions may pass the pool's window before the next block.
+    reserve_count: u64,
+}
+
+impl AdmissionControl {
+    pub fn new(final_slot: u64) -> Self {
+        Self {
+            final_slot,
+            ..Self::default()
+        }
+    }
+
+    pub fn get_clock_slot(&self) -> u64 {
+        self.clock_slot
+    }
+
+    pub fn set_clock_slot(&mut self, slot: u64) {
+        self.clock_slot = slot;
+    }
+
+    pub fn set_path_delay(&mut self, round_trip: Duration) {
+        self.path_slots = (round_trip * 3 / 2).div_duration_f64(SLOT) as u64;
+    }
+
+    /// Returns the first slot whose block can hold a transaction that arrives now.
+    pub fn get_first_slot(&self) -> u64 {
+        self.clock_slot.max(self.final_slot + 1)
+    }
+
+    /// Returns whether a pending transaction with `first_slot` is overdue.
+    pub fn is_overdue(&self, first_slot: u64) -> bool {
+        first_slot + OVERDUE_SLOT_COUNT + self.path_slots <= self.final_slot
+    }
+
+    /// Returns whether a transaction with `first_slot` is late if the last final block lacks it.
+    pub fn is_late(&self, first_slot: u64) -> bool {
+        let shrinking_slots = SHRINKING_SLOT_COUNT * u64::from(self.is_shrinking);
+        first_slot + LATE_SLOT_COUNT + shrinking_slots + self.get_extra_slots() <= self.final_slot
+    }
+
+    fn get_extra_slots(&self) -> u64 {
+        self.path_slots + self.pause_slots.round() as u64
+    }
+
+    /// Returns the blocks that a pending transaction waits for on an idle chain.
+    fn count_transit_blocks(&self) -> u64 {
+        (self.get_first_slot() - self.final_slot).saturating_add(self.get_extra_slots())
+    }
+
+    fn compute_sender_limit(&self, window: &Window) -> u64 {
+        let block_count = SENDER_WINDOW_BLOCKS + self.count_transit_blocks();
+        MIN_SENDER_WINDOW.max(window.count_per_block.saturating_mul(block_count))
+    }
+
+    /// Returns the pool's window for a sender with `usage_count` recent admissions.
+    fn compute_pool_limit(&self, usage_count: u64) -> u64 {
+        let range = MAX_POOL_WINDOW_BLOCKS - MIN_POOL_WINDOW_BLOCKS;
+        let block_count = self.count_transit_blocks() as f64
+            + MIN_POOL_WINDOW_BLOCKS
+            + range / (usage_count as f64 + 1.0).powi(2);
+        let limit = MIN_POOL_WINDOW.max((self.pool.count_per_block as f64 * block_count) as u64);
+        limit.saturating_add(self.excess_count)
+    }
+
+    fn get_usage_count(&self, sender: &Name) -> u64 {
+        self.usage_counts
+            .iter()
+            .filter_map(|counts| counts.get(sender))
+            .sum()
+    }
+
+    /// Returns how many of `pool_count` pending transactions must leave before one of `sender` may enter.
+    fn count_pool_excess(&self, sender: &Name, pool_count: u64) -> u64 {
+        match self.pool.remaining_blocks {
+            0 => 0,
+            _ => (pool_count + 1)
+                .saturating_sub(self.compute_pool_limit(self.get_usage_count(sender))),
+        }
+    }
+
+    /// The same for the `sender_count` transactions of `sender`.
+    fn count_sender_excess(&self, sender: &Name, sender_count: u64) -> u64 {
+        (self.senders.get(sender)).map_or(0, |window| {
+            (sender_count + 1).saturating_sub(self.compute_sender_limit(window))
+        })
+    }
+
+    /// Returns whether [`Self::check_admission`] can fail.
+    pub fn has_windows(&self) -> bool {
+        !self.senders.is_empty() || self.pool.remaining_blocks > 0
+    }
+
+    /// Checks a transaction of `sender`, who has `sender_count` of `pool_count` pending ones.
+    pub fn check_admission(
+        &self,
+        sender: &Name,
+        sender_count: u64,
+        pool_count: u64,
+    ) -> Result<(), Refusal> {
+        if self.count_sender_excess(sender, sender_count) > 0 {
+            return Err(Refusal::PendingLimit { account: *sender });
+        }
+        // Senders with nothing pending keep a part of a full window, so that no group can close it.
+        let may_use_reserve =
+            self.reserve_count > 0 && sender_count == 0 && self.get_usage_count(sender) == 0;
+        match self.count_pool_excess(sender, pool_count) == 0 || may_use_reserve {
+            true => Ok(()),
+            false => Err(Refusal::MempoolFull {}),
+        }
+    }
+
+    /// Records an admission that has passed [`Self::check_admission`] with these counts. A window
+    /// lasts while it is filled.
+    pub fn record_admission(&mut self, sender: Name, sender_count: u64, pool_count: u64) {
+        if self.count_sender_excess(&sender, sender_count + 1) > 0 {
+            (self.senders.entry(sender).or_default()).remaining_blocks = WINDOW_LIFETIME_BLOCKS;
+        }
+        if self.pool.remaining_blocks == 0 {
+            return;
+        }
+        if pool_count + 1 >= self.compute_pool_limit(u64::MAX) {
+            self.pool.remaining_blocks = WINDOW_LIFETIME_BLOCKS;
+        }
+        if self.count_pool_excess(&sender, pool_count) > 0 {
+            self.reserve_count = self.reserve_count.saturating_sub(1);
+        }
+        *self.usage_counts[0].entry(sender).or_default() += 1;
+    }
+
+    /// Returns when blocks will have made room for a transaction of `sender`.
+    pub fn compute_retry_delay(
+        &self,
+        sender: &Name,
+        sender_count: u64,
+        pool_count: u64,
+    ) -> Duration {
+        let sender_rate = self
+            .senders
+            .get(sender)
+            .map_or(0, |window| window.count_per_block);
+        let block_count = (self
+            .count_sender_excess(sender, sender_count)
+            .div_ceil(sender_rate.max(1)))
+        .max(
+            self.count_pool_excess(sender, pool_count)
+                .div_ceil(self.pool.count_per_block.max(1)),
+        );
+        (SLOT.saturating_mul(block_count.try_into().unwrap_or(u32::MAX)))
+            .clamp(SLOT, MAX_RETRY_DELAY)
+    }
+
+    /// Moves to the final block of `slot`. `oldest_slot` is the first slot of the oldest transaction
+    /// that was pending before it.
+    pub fn advance_slot(&mut self, slot: u64, oldest_slot: Option<u64>) {
+        if !self.is_shrinking {
+            self.pause_slots *= PAUSE_DECAY;
+        }
+        let missed_count =
+            slot.saturating_sub(oldest_slot.unwrap_or(slot).max(self.final_slot + 1));
+        self.pause_slots = (self.pause_slots + missed_count as f64).min(MAX_PAUSE_SLOTS);
+        if slot / USAGE_PERIOD_SLOTS != self.final_slot / USAGE_PERIOD_SLOTS {
+            self.usage_counts[1] = std::mem::take(&mut self.usage_counts[0]);
+        }
+        self.final_slot = slot;
+    }
+
+    /// Takes the number of pending transactions after that block. [`Self::update_windows`] must follow.
+    pub fn record_pool_count(&mut self, pool_count: u64) {
+        let previous_count = std::mem::replace(&mut self.pool_count, pool_count);
+        self.is_shrinking = pool_count < previous_count && !self.has_windows();
+    }
+
+    /// Takes the sender and first slot of what the last final block included, the senders of the
+    /// late transactions that it left, and the pending counts after it.
+    pub fn update_windows(
+        &mut self,
+        inclusions: &[(Name, u64)],
+        late_senders: HashSet<Name>,
+        get_sender_count: impl Fn(&Name) -> u64,
+    ) {
+        // For each sender with a window: whether it is late, and its included transactions.
+        let mut records: HashMap<Name, (bool, u64)> =
+            HashMap::from_iter(self.senders.keys().map(|sender| (*sender, (false, 0))));
+        records.extend(late_senders.iter().map(|sender| (*sender, (true, 0))));
+        if !records.is_empty() {
+            for (sender, first_slot) in inclusions {
+                // Counting overdue ones would let a backlog sustain its own window.
+                if let Some((_, included_count)) = records.get_mut(sender) {
+                    *included_count += u64::from(!self.is_overdue(*first_slot));
+                }
+            }
+        }
+        self.excess_count = 0;
+        for (sender, (is_late, included_count)) in records {
+            let mut window = self.senders.remove(&sender).unwrap_or_default();
+            let pending_count = get_sender_count(&sender);
+            window.record_block(included_count, is_late);
+            if window.remaining_blocks > 0 {
+                self.excess_count +=
+                    pending_count.saturating_sub(self.compute_sender_limit(&window));
+                self.senders.insert(sender, window);
+            }
+        }
+        let late_count = (inclusions.iter())
+            .filter(|(_, first_slot)| self.is_late(*first_slot))
+            .count();
+        let is_overloaded = !late_senders.is_empty() && 2 * late_count > inclusions.len();
+        self.pool
+            .record_block(inclusions.len() as u64, is_overloaded);
+        self.reserve_count = (MIN_POOL_WINDOW / 4).max(self.pool.count_per_block / 2);
+    }
+}

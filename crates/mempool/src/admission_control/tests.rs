@@ -1,0 +1,228 @@
+//! Runs the windows against a model of a chain that takes a fixed number of transactions per block.
+
+use std::ops::Range;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+const BLOCK_CAPACITY: usize = 2_000;
+const SENDER_COUNT: f64 = 100_000.0;
+/// Senders from this index on send less than once in fifty blocks at twice the capacity.
+const FIRST_LIGHT_INDEX: u32 = 20_000;
+
+/// One submitted transaction.
+struct Record {
+    sender_index: u32,
+    first_slot: u64,
+    /// The slot of its block, unless it was refused.
+    included_slot: Option<u64>,
+}
+
+struct Model {
+    control: AdmissionControl,
+    rng: ChaCha8Rng,
+    slot: u64,
+    records: Vec<Record>,
+    /// The sender and the index in `records`, oldest first.
+    pending: Vec<(Name, usize)>,
+    sender_counts: HashMap<Name, u64>,
+    /// No block takes a transaction of this sender.
+    stuck_index: Option<u32>,
+}
+
+fn sample_zipf(rng: &mut ChaCha8Rng) -> u32 {
+    SENDER_COUNT.powf(rng.random()) as u32
+}
+
+fn sample_uniform(rng: &mut ChaCha8Rng) -> u32 {
+    rng.random_range(0..SENDER_COUNT as u32)
+}
+
+impl Model {
+    fn new() -> Self {
+        Self {
+            control: AdmissionControl::new(0),
+            rng: ChaCha8Rng::seed_from_u64(1),
+            slot: 0,
+            records: Vec::new(),
+            pending: Vec::new(),
+            sender_counts: HashMap::default(),
+            stuck_index: None,
+        }
+    }
+
+    /// Offers `load_percent` of the capacity for `slot_count` slots.
+    fn run_slots(
+        &mut self,
+        slot_count: u64,
+        load_percent: usize,
+        sample: fn(&mut ChaCha8Rng) -> u32,
+    ) {
+        for _ in 0..slot_count {
+            self.offer_slot(load_percent, sample);
+            self.finalize_block();
+        }
+    }
+
+    fn offer_slot(&mut self, load_percent: usize, sample: fn(&mut ChaCha8Rng) -> u32) {
+        self.slot += 1;
+        self.control.set_clock_slot(self.slot);
+        for _ in 0..BLOCK_CAPACITY * load_percent / 100 {
+            let sender_index = sample(&mut self.rng);
+            let sender: Name = format!("player{sender_index}").parse().unwrap();
+            let pool_count = self.pending.len() as u64;
+            let sender_count = self.sender_counts.entry(sender).or_default();
+            if self
+                .control
+                .check_admission(&sender, *sender_count, pool_count)
+                .is_ok()
+            {
+                self.control
+                    .record_admission(sender, *sender_count, pool_count);
+                *sender_count += 1;
+                self.pending.push((sender, self.records.len()));
+            }
+            self.records.push(Record {
+                sender_index,
+                first_slot: self.slot,
+                included_slot: None,
+            });
+        }
+    }
+
+    /// Like a leader, it gives overdue transactions a third of the block, and shares the rest by sender.
+    fn finalize_block(&mut self) {
+        let mut ranks = HashMap::<Name, usize>::default();
+        let mut order = Vec::new();
+        for (sender, index) in &self.pending {
+            let (record, rank) = (&self.records[*index], ranks.entry(*sender).or_default());
+            *rank += 1;
+            let is_first =
+                order.len() < BLOCK_CAPACITY / 3 && self.control.is_overdue(record.first_slot);
+            if Some(record.sender_index) != self.stuck_index {
+                order.push((if is_first { 0 } else { *rank }, *index));
+            }
+        }
+        order.sort_unstable();
+        for (_, index) in order.into_iter().take(BLOCK_CAPACITY) {
+            self.records[index].included_slot = Some(self.slot);
+        }
+        let oldest_slot = (self.pending.first()).map(|(_, index)| self.records[*index].first_slot);
+        self.control.advance_slot(self.slot, oldest_slot);
+        let included = (self.pending).extract_if(.., |(_, index)| {
+            self.records[*index].included_slot.is_some()
+        });
+        let inclusions = Vec::from_iter(included.map(|(sender, index)| {
+            *self.sender_counts.get_mut(&sender).unwrap() -= 1;
+            (sender, self.records[index].first_slot)
+        }));
+        self.control.record_pool_count(self.pending.len() as u64);
+        let late = (self.pending.iter())
+            .filter(|(_, index)| self.control.is_late(self.records[*index].first_slot));
+        let late_senders = late.map(|(sender, _)| *sender).collect();
+        (self.control).update_windows(&inclusions, late_senders, |sender| {
+            self.sender_counts[sender]
+        });
+    }
+
+    /// Returns the number of refusals, and the most slots that an admitted transaction has waited,
+    /// among those of `slots` and `sender_indexes`.
+    fn summarize_records(&self, slots: Range<u64>, sender_indexes: Range<u32>) -> (usize, u64) {
+        let records = self.records.iter().filter(|record| {
+            slots.contains(&record.first_slot) && sender_indexes.contains(&record.sender_index)
+        });
+        records.fold((0, 0), |(refused_count, max_wait), record| {
+            match record.included_slot {
+                Some(slot) => (refused_count, max_wait.max(slot - record.first_slot)),
+                None => (refused_count + 1, max_wait),
+            }
+        })
+    }
+
+    fn count_included(&self, slots: Range<u64>) -> usize {
+        let included_slots = self
+            .records
+            .iter()
+            .filter_map(|record| record.included_slot);
+        included_slots.filter(|slot| slots.contains(slot)).count()
+    }
+}
+
+/// Offers twice the capacity in slots 11 to 70, and 60% before and after.
+fn run_overload(sample: fn(&mut ChaCha8Rng) -> u32) -> Model {
+    let mut model = Model::new();
+    for (slot_count, load_percent) in [(10, 60), (60, 200), (30, 60)] {
+        model.run_slots(slot_count, load_percent, sample);
+    }
+    assert!(model.pending.is_empty() && !model.control.has_windows());
+    model
+}
+
+#[test]
+fn twice_the_capacity_keeps_goodput_and_waits_of_at_most_4_s_and_ends_within_5_s() {
+    for sample in [sample_zipf, sample_uniform] {
+        let model = run_overload(sample);
+        let (_, max_wait) = model.summarize_records(0..u64::MAX, 0..u32::MAX);
+        assert!(max_wait <= 8, "max_wait={max_wait}");
+        let included_count = model.count_included(11..71);
+        assert!(
+            included_count >= 60 * BLOCK_CAPACITY * 98 / 100,
+            "included_count={included_count}"
+        );
+        assert_eq!(model.summarize_records(81..u64::MAX, 0..u32::MAX), (0, 0));
+    }
+}
+
+#[test]
+fn light_senders_are_hardly_refused_or_delayed_in_a_lasting_overload() {
+    let (model, slots) = (run_overload(sample_zipf), 31..71);
+    // They offer about 22,000 transactions, and half of all 160,000 are refused.
+    let (refused_count, max_wait) = model.summarize_records(slots, FIRST_LIGHT_INDEX..u32::MAX);
+    assert!(
+        refused_count <= 220 && max_wait <= 2,
+        "refused_count={refused_count}, max_wait={max_wait}"
+    );
+}
+
+#[test]
+fn backlog_of_a_pause_is_no_overload() {
+    for sample in [sample_zipf, sample_uniform] {
+        for (missed_count, load_percent) in [(1, 85), (6, 80), (25, 30), (25, 60)] {
+            let mut model = Model::new();
+            model.run_slots(10, load_percent, sample);
+            (0..missed_count).for_each(|_| model.offer_slot(load_percent, sample));
+            model.run_slots(60, load_percent, sample);
+            let (refused_count, _) = model.summarize_records(0..u64::MAX, 0..u32::MAX);
+            assert_eq!(
+                refused_count, 0,
+                "missed_count={missed_count}, load_percent={load_percent}"
+            );
+        }
+    }
+}
+
+#[test]
+fn backlog_that_no_block_takes_limits_only_its_own_sender() {
+    let mut model = Model::new();
+    model.stuck_index = Some(0);
+    model.run_slots(20, 500, |_| 0);
+    model.run_slots(1, 90, |_| 1);
+    model.run_slots(5, 90, sample_zipf);
+    assert_eq!(model.summarize_records(0..u64::MAX, 1..u32::MAX), (0, 0));
+    assert_eq!(model.pending.len(), 3 * 5 * BLOCK_CAPACITY);
+}
+
+#[test]
+fn retry_delay_is_the_time_that_blocks_need_for_the_excess() {
+    let (mut control, sender) = (AdmissionControl::new(0), Name::OPERATOR);
+    control.advance_slot(1, None);
+    control.update_windows(&[(sender, 1); 100], HashSet::from_iter([sender]), |_| 1_000);
+    let delays_ms = [0, 300, 650, 9_000].map(|pending_count| {
+        control
+            .compute_retry_delay(&sender, pending_count, 0)
+            .as_millis()
+    });
+    assert_eq!(delays_ms, [500, 500, 2_000, 5_000]);
+}
