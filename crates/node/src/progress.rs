@@ -25,6 +25,8 @@ pub(crate) struct Progress {
     pub open_round: Round,
     /// The height of the block that the open round is expected to extend.
     pub head_height: u64,
+    /// The round of that block.
+    pub head_round: Round,
     /// The transaction ids on that block's branch.
     pub head_history: RecentHistory,
     pub head_slot: u64,
@@ -49,6 +51,7 @@ impl Progress {
             final_round: Round::of_header(&final_state.header),
             open_round: Round::of_header(&head.header).max(epoch_start).add_views(1),
             head_height: head.header.height,
+            head_round: Round::of_header(&head.header),
             head_history: head.history.clone(),
             head_slot: head.header.slot,
             branch_generation: 0,

@@ -293,8 +293,10 @@ impl ChunkSigner {
     }
 }
 
-/// A message on the mesh's transaction channel. Index 2 is reserved.
+/// A message on the mesh's transaction channel.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum ForwardMessage {
     /// Transactions for the leader of `round`.
     Transactions {
@@ -302,12 +304,19 @@ pub enum ForwardMessage {
         round: Round,
         /// The encoded `Vec<SignedTransaction>`, which is decoded off the receiving task.
         transactions: Vec<u8>,
-    },
-    /// The leader's permission to forward more.
+    } = 0,
+    /// The leader's permission to forward more, which only a producer of 0.4.0 needs.
     Credit {
         /// The leader's round.
         round: Round,
         /// How many transactions the recipient may forward in this round in total.
         limit: u64,
-    },
+    } = 1,
+    /// Like `Transactions`, for those that several blocks have passed over. Index 2 is reserved.
+    Overdue {
+        /// The round whose block should hold the transactions.
+        round: Round,
+        /// The encoded `Vec<SignedTransaction>`.
+        transactions: Vec<u8>,
+    } = 3,
 }

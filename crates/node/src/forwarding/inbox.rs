@@ -11,17 +11,20 @@ use meterchain_chain::{ChainState, RecentHistory};
 use meterchain_consensus::Channel;
 use meterchain_crypto::TransactionVerifier;
 use meterchain_leader::scheduler::Candidate;
-use meterchain_mempool::{Cursor, Lane, Mempool};
+use meterchain_mempool::{Cursor, Lane, Mempool, Selected};
 use meterchain_types::{Name, SignedTransaction, TransactionId, decode};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::BATCH_TRANSACTION_COUNT;
+use super::{BATCH_TRANSACTION_COUNT, OVERDUE_MESSAGE_VERSION};
 use crate::peers::Mesh;
 use crate::wire::{ForwardMessage, Round};
 
-/// What one peer may forward in one round.
+/// The bytes of one peer that may wait to be prepared.
 const MAX_BYTES_PER_PEER: usize = 16 << 20;
+const BATCH_OVERHEAD_BYTES: usize = 256;
+/// The backlog that a producer of 0.4.0 may send in one round.
+const CREDIT_LIMIT: u64 = 4_096;
 /// The transactions that are prepared together for each verifying thread, and that end a pause.
 const PREPARED_COUNT: usize = 2 * BATCH_TRANSACTION_COUNT;
 /// While this many batches wait to run, many of them will not, so each step prepares only a small
@@ -44,6 +47,8 @@ struct Shared {
 #[derive(Default)]
 struct Queues {
     peers: BTreeMap<Name, PeerQueue>,
+    /// No batch for this round or an earlier one can be used.
+    closed_round: Round,
     /// The peer whose batch was taken last.
     last_peer: Option<Name>,
     turn: Option<Arc<Turn>>,
@@ -58,6 +63,7 @@ struct Queues {
 struct Turn {
     round: Round,
     own_name: Name,
+    protocol_version: u32,
     parent_slot: u64,
     parent_history: RecentHistory,
     cursors: Mutex<[Cursor; Lane::ALL.len()]>,
@@ -69,12 +75,38 @@ impl Turn {
     }
 }
 
+/// The transactions of one message.
+pub(super) struct EncodedBatch {
+    /// A `Vec<SignedTransaction>`.
+    pub bytes: Vec<u8>,
+    pub is_overdue: bool,
+}
+
+impl EncodedBatch {
+    /// Returns how many of its transactions are used, and at least 1. The encoding starts with their number.
+    fn count_transactions(&self) -> usize {
+        let count = (self.bytes.first_chunk()).map_or(0, |bytes| u32::from_le_bytes(*bytes));
+        (count as usize).clamp(1, BATCH_TRANSACTION_COUNT)
+    }
+
+    /// It includes the queue's entries, so that empty batches cannot grow a queue without bound.
+    fn get_memory_bytes(&self) -> usize {
+        self.bytes.len() + BATCH_OVERHEAD_BYTES
+    }
+}
+
+/// A peer can send to several turns of this node at once.
 #[derive(Default)]
 struct PeerQueue {
-    round: Round,
-    batches: VecDeque<Vec<u8>>,
-    received_bytes: usize,
+    rounds: BTreeMap<Round, RoundQueue>,
+    byte_count: usize,
+}
+
+#[derive(Default)]
+struct RoundQueue {
+    batches: VecDeque<EncodedBatch>,
     transaction_count: usize,
+    has_credit: bool,
 }
 
 impl Inbox {
@@ -90,29 +122,27 @@ impl Inbox {
         }))
     }
 
-    /// Queues an encoded batch. It replaces the peer's batches for any other round.
-    pub fn push_batch(&self, peer: Name, round: Round, batch: Vec<u8>) {
+    /// Queues `batch` if there is room.
+    pub(super) fn push_batch(&self, peer: Name, round: Round, batch: EncodedBatch) {
         let mut queues = self.0.queues.lock();
-        let queue = queues.peers.entry(peer).or_default();
-        if round != queue.round {
-            *queue = PeerQueue {
-                round,
-                ..PeerQueue::default()
-            };
+        let closed_round = queues.closed_round;
+        let peer_queue = queues.peers.entry(peer).or_default();
+        let byte_count = peer_queue.byte_count + batch.get_memory_bytes();
+        if round <= closed_round || byte_count > MAX_BYTES_PER_PEER {
+            return;
         }
-        // The queue entry is counted too, so that empty batches cannot grow the queue without bound.
-        let byte_count = queue.received_bytes + batch.len() + size_of::<Vec<u8>>();
-        if byte_count <= MAX_BYTES_PER_PEER {
-            queue.received_bytes = byte_count;
-            queue.transaction_count += count_transactions(&batch);
-            queue.batches.push_back(batch);
-        }
+        peer_queue.byte_count = byte_count;
+        let queue = peer_queue.rounds.entry(round).or_default();
+        queue.transaction_count += batch.count_transactions();
+        queue.batches.push_back(batch);
         self.request_work(&queues);
     }
 
-    /// Takes the number of transactions that the mempool has admitted so far.
-    pub fn record_admissions(&self, admitted_count: u64) {
+    /// Takes a round through which this node builds no block, and the number of transactions that
+    /// the mempool has admitted so far.
+    pub(super) fn record_progress(&self, past_round: Round, admitted_count: u64) {
         let mut queues = self.0.queues.lock();
+        queues.remove_batches(past_round);
         queues.admitted_count = queues.admitted_count.max(admitted_count);
         self.request_work(&queues);
     }
@@ -122,6 +152,7 @@ impl Inbox {
         let turn = Arc::new(Turn {
             round,
             own_name,
+            protocol_version: parent.epoch.protocol_version,
             parent_slot: parent.header.slot,
             parent_history: parent.history.clone(),
             cursors: Mutex::new(Lane::ALL.map(Cursor::new)),
@@ -140,7 +171,7 @@ impl Inbox {
     /// Drops what the block of `round` had no room for. The senders offer it to the next leader.
     pub fn close_round(&self, round: Round) {
         let mut queues = self.0.queues.lock();
-        queues.peers.retain(|_, queue| queue.round > round);
+        queues.remove_batches(round);
         (queues.turn, queues.candidates) = (None, Vec::new());
     }
 
@@ -191,9 +222,24 @@ impl Inbox {
         self.0.mempool.create_candidate(transaction, holder)
     }
 
-    pub fn send_reply(&self, peer: Name, message: &ForwardMessage) {
-        if let Some(mesh) = &self.0.mesh {
-            mesh.send_message(Channel::Transactions, &[peer], message);
+    /// Answers each peer's first batch for `round`, since a producer of 0.4.0 sends little without credit.
+    pub(super) fn grant_credit(&self, round: Round) {
+        let mut queues = self.0.queues.lock();
+        if let Some((mesh, turn)) = self.0.mesh.as_ref().zip(queues.turn.as_ref())
+            && turn.protocol_version < OVERDUE_MESSAGE_VERSION
+        {
+            let peers = Vec::from_iter(queues.peers.iter_mut().filter_map(|(peer, queue)| {
+                let has_credit = &mut queue.rounds.get_mut(&round)?.has_credit;
+                (!std::mem::replace(has_credit, true)).then_some(*peer)
+            }));
+            if !peers.is_empty() {
+                let limit = CREDIT_LIMIT;
+                mesh.send_message(
+                    Channel::Transactions,
+                    &peers,
+                    &ForwardMessage::Credit { round, limit },
+                );
+            }
         }
     }
 
@@ -224,7 +270,7 @@ impl Inbox {
         // The local pool counts as one more peer, and fills what the others leave.
         let forwarded_count: usize = batches
             .iter()
-            .map(|(_, batch)| count_transactions(batch))
+            .map(|(_, batch)| batch.count_transactions())
             .sum();
         let local_count = batch_size
             .saturating_sub(forwarded_count)
@@ -252,21 +298,25 @@ impl Inbox {
         let counts = [count, count.div_ceil(32), count.div_ceil(256)];
         let mut cursors = turn.cursors.lock();
         let transactions = cursors.iter_mut().zip(counts).flat_map(|(cursor, count)| {
-            (self.0.mempool).select(cursor, count, |id| turn.excludes_transaction(id))
+            (self.0.mempool).select_with_overdue(cursor, count, |id| turn.excludes_transaction(id))
         });
-        transactions
-            .map(|transaction| self.create_candidate(transaction, turn.own_name))
-            .collect()
+        let create_candidate = |selected: Selected| Candidate {
+            is_overdue: selected.is_overdue,
+            ..self.create_candidate(selected.transaction, turn.own_name)
+        };
+        transactions.map(create_candidate).collect()
     }
 
-    fn verify_batches(&self, turn: &Turn, batches: Vec<(Name, Vec<u8>)>) -> Vec<Candidate> {
+    fn verify_batches(&self, turn: &Turn, batches: Vec<(Name, EncodedBatch)>) -> Vec<Candidate> {
         let mut candidates = Vec::new();
         for (holder, batch) in batches {
-            let transactions: Vec<SignedTransaction> = decode(&batch).unwrap_or_default();
+            let transactions: Vec<SignedTransaction> = decode(&batch.bytes).unwrap_or_default();
             let transactions = (transactions.into_iter().take(BATCH_TRANSACTION_COUNT))
                 .filter(|transaction| !turn.excludes_transaction(&transaction.id()));
-            candidates
-                .extend(transactions.map(|transaction| self.create_candidate(transaction, holder)));
+            candidates.extend(transactions.map(|transaction| Candidate {
+                is_overdue: batch.is_overdue,
+                ..self.create_candidate(transaction, holder)
+            }));
         }
         let transactions: Vec<_> = candidates
             .iter()
@@ -278,35 +328,43 @@ impl Inbox {
     }
 }
 
-/// Returns how many transactions of `batch` are used, and at least 1. Its encoding starts with their number.
-fn count_transactions(batch: &[u8]) -> usize {
-    let count = (batch.first_chunk()).map_or(0, |bytes| u32::from_le_bytes(*bytes));
-    (count as usize).clamp(1, BATCH_TRANSACTION_COUNT)
-}
-
 impl Queues {
+    /// Drops the batches for `round` and earlier ones, now and when they arrive.
+    fn remove_batches(&mut self, round: Round) {
+        if round <= self.closed_round {
+            return;
+        }
+        self.closed_round = round;
+        for peer_queue in self.peers.values_mut() {
+            for (_, queue) in peer_queue.rounds.extract_if(..=round, |_, _| true) {
+                let sizes = queue.batches.iter().map(EncodedBatch::get_memory_bytes);
+                peer_queue.byte_count -= sizes.sum::<usize>();
+            }
+        }
+    }
+
     /// Returns an upper bound on the transactions for the open round that are not prepared yet.
     fn count_waiting(&self) -> usize {
         let Some(turn) = &self.turn else { return 0 };
-        let queues = self
-            .peers
-            .values()
-            .filter(|queue| queue.round == turn.round);
+        let queues = (self.peers.values()).filter_map(|queue| queue.rounds.get(&turn.round));
         let forwarded_count: usize = queues.map(|queue| queue.transaction_count).sum();
         forwarded_count + self.admitted_count.saturating_sub(self.selected_count) as usize
     }
 
     /// Takes one batch from each peer in turn, until they hold about `max_count` transactions.
-    fn take_batches(&mut self, round: Round, max_count: usize) -> Vec<(Name, Vec<u8>)> {
+    fn take_batches(&mut self, round: Round, max_count: usize) -> Vec<(Name, EncodedBatch)> {
         let (mut batches, mut transaction_count) = (Vec::new(), 0);
+        let has_batches = |queue: &RoundQueue| !queue.batches.is_empty();
         while transaction_count < max_count
-            && let Some((peer, queue)) = (self.peers.iter_mut())
-                .filter(|(_, queue)| queue.round == round && !queue.batches.is_empty())
+            && let Some((peer, peer_queue)) = (self.peers.iter_mut())
+                .filter(|(_, queue)| queue.rounds.get(&round).is_some_and(has_batches))
                 .min_by_key(|(peer, _)| Some(**peer) <= self.last_peer)
+            && let Some(queue) = peer_queue.rounds.get_mut(&round)
             && let Some(batch) = queue.batches.pop_front()
         {
-            queue.transaction_count -= count_transactions(&batch);
-            transaction_count += count_transactions(&batch);
+            queue.transaction_count -= batch.count_transactions();
+            peer_queue.byte_count -= batch.get_memory_bytes();
+            transaction_count += batch.count_transactions();
             self.last_peer = Some(*peer);
             batches.push((*peer, batch));
         }
@@ -337,7 +395,12 @@ mod tests {
     }
 
     fn push_batch(inbox: &Inbox, peer: &str, round: Round, batch: &[&SignedTransaction]) {
-        inbox.push_batch(parse_name(peer), round, encode(batch));
+        push_bytes(inbox, peer, round, encode(batch));
+    }
+
+    fn push_bytes(inbox: &Inbox, peer: &str, round: Round, bytes: Vec<u8>) {
+        let is_overdue = false;
+        inbox.push_batch(parse_name(peer), round, EncodedBatch { bytes, is_overdue });
     }
 
     fn take_transactions(inbox: &Inbox) -> Vec<SignedTransaction> {
@@ -386,7 +449,7 @@ mod tests {
             .map(|transaction| (transaction, Origin::Client))
             .collect();
         inbox.0.mempool.admit(&batch, chain.chain.verifier());
-        inbox.record_admissions(*inbox.0.mempool.subscribe().borrow());
+        inbox.record_progress(Round::default(), *inbox.0.mempool.subscribe().borrow());
         while inbox.wait_for_work().now_or_never().is_some() {
             inbox.prepare_ahead();
         }
@@ -399,7 +462,7 @@ mod tests {
         let (inbox, _, [valid, .., included]) = create_inbox();
         let forged =
             SignedTransaction::new(valid.body().clone(), included.authorizations().to_vec());
-        inbox.push_batch(parse_name("p1"), ROUND, vec![0xff; 9]);
+        push_bytes(&inbox, "p1", ROUND, vec![0xff; 9]);
         push_batch(&inbox, "p1", ROUND, &[&forged, &valid, &included]);
         assert_eq!(take_transactions(&inbox), [valid]);
     }
@@ -418,7 +481,7 @@ mod tests {
     fn closing_a_round_keeps_later_batches() {
         let (inbox, chain, [current, later, ..]) = create_inbox();
         push_batch(&inbox, "p1", ROUND, &[&current]);
-        push_batch(&inbox, "p2", ROUND.add_views(4), &[&later]);
+        push_batch(&inbox, "p1", ROUND.add_views(4), &[&later]);
         inbox.close_round(ROUND);
         assert_eq!(take_transactions(&inbox), []);
         inbox.open_round(ROUND.add_views(4), parse_name("p0"), &chain.head);
@@ -426,14 +489,18 @@ mod tests {
     }
 
     #[test]
-    fn what_one_peer_sends_in_a_round_is_bounded() {
+    fn what_one_peer_has_waiting_in_all_rounds_is_bounded() {
         let (inbox, ..) = create_inbox();
-        for _ in 0..5 {
-            inbox.push_batch(parse_name("p1"), ROUND, vec![0; MAX_BYTES_PER_PEER / 3]);
-        }
-        assert_eq!(
-            inbox.0.queues.lock().peers[&parse_name("p1")].batches.len(),
-            2
-        );
+        let get_round_count = || inbox.0.queues.lock().peers[&parse_name("p1")].rounds.len();
+        let push_large_batch = |view_count| {
+            let bytes = vec![0; MAX_BYTES_PER_PEER / 3];
+            push_bytes(&inbox, "p1", ROUND.add_views(view_count), bytes);
+        };
+        (0..5).for_each(push_large_batch);
+        assert_eq!(get_round_count(), 2);
+        inbox.record_progress(ROUND.add_views(1), 0);
+        assert_eq!(get_round_count(), 0);
+        (0..5).for_each(push_large_batch);
+        assert_eq!(get_round_count(), 2);
     }
 }

@@ -1,20 +1,11 @@
-//! Feeds a leader's scheduler from its inbox, and grants credit to the forwarding producers.
-
-use std::collections::BTreeMap;
+//! Feeds a leader's scheduler from its inbox.
 
 use meterchain_leader::cost::{CostLedger, Lane};
 use meterchain_leader::scheduler::{ExecutedBatch, Scheduler};
 use meterchain_types::{Name, SignedTransaction};
 
-use super::{INITIAL_CREDIT, Inbox};
-use crate::wire::{ForwardMessage, Round};
-
-/// The transactions of one producer in this round.
-#[derive(Default)]
-struct Credit {
-    taken_count: u64,
-    granted_limit: u64,
-}
+use super::Inbox;
+use crate::wire::Round;
 
 /// The local and the forwarded transactions for one round's block.
 pub(crate) struct TransactionSource {
@@ -22,7 +13,6 @@ pub(crate) struct TransactionSource {
     own_name: Name,
     pub inbox: Inbox,
     pub scheduler: Scheduler,
-    credits: BTreeMap<Name, Credit>,
 }
 
 impl TransactionSource {
@@ -32,7 +22,6 @@ impl TransactionSource {
             own_name,
             inbox,
             scheduler: Scheduler::new(costs),
-            credits: BTreeMap::new(),
         }
     }
 
@@ -48,7 +37,6 @@ impl TransactionSource {
             executed.map(|transaction| self.inbox.create_candidate(transaction, holder)),
         );
         self.scheduler.inherit_candidates(draft.scheduler);
-        self.credits = draft.credits;
     }
 
     /// Queues the transactions that have arrived since the last call. Returns whether there were any.
@@ -66,26 +54,11 @@ impl TransactionSource {
 
     /// Takes the builder's report on `batch`, and the block's used share afterwards.
     pub fn settle_batch(&mut self, batch: ExecutedBatch, used_share: f64) {
-        for candidate in batch.iter_reached() {
-            self.credits
-                .entry(candidate.holder)
-                .or_default()
-                .taken_count += 1;
-        }
         self.scheduler.settle_batch(batch, used_share);
     }
 
-    /// Grants each producer two more transactions for each one that was taken.
-    /// A backlog thus moves at the rate at which blocks absorb it.
-    pub fn answer_holders(&mut self) {
-        for (holder, credit) in &mut self.credits {
-            let (round, limit) = (self.round, INITIAL_CREDIT + 2 * credit.taken_count);
-            let granted_limit = credit.granted_limit.max(INITIAL_CREDIT);
-            if *holder != self.own_name && limit >= granted_limit + granted_limit / 2 {
-                credit.granted_limit = limit;
-                let message = ForwardMessage::Credit { round, limit };
-                self.inbox.send_reply(*holder, &message);
-            }
-        }
+    /// See [`Inbox::grant_credit`].
+    pub fn answer_holders(&self) {
+        self.inbox.grant_credit(self.round);
     }
 }
