@@ -68,6 +68,8 @@ pub struct ChainStatus {
     pub certificate: Option<Certificate>,
     /// Whether `certificate` includes the answer of every node that was reachable after the start.
     pub is_surveyed: bool,
+    /// The same for a survey that allows no extra time for a last block that is old.
+    pub is_briefly_surveyed: bool,
     /// Whether the last block, or the genesis, was only seconds old at the start. A chain with an
     /// older genesis may already exist, so its launch waits for the survey.
     pub has_recent_block: bool,

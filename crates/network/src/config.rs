@@ -37,18 +37,22 @@ impl NetworkConfig {
     }
 }
 
-/// When a node downloads a snapshot. Installing one replaces the node's block history.
+/// When a node downloads a snapshot instead of the blocks before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SnapshotPolicy {
     /// Only replay blocks. For nodes that must keep the whole history.
     Never,
-    /// Only at genesis, when no reachable peer has had the first block for about 30 seconds.
-    WhenEmptyAndPruned,
     /// When no reachable peer keeps the next block.
     WhenPruned,
     /// As `WhenPruned`, and also when the node is at genesis and far behind.
     Preferred {
         /// The lowest certified height at which a node at genesis takes a snapshot.
+        min_height: u64,
+    },
+    /// As `Preferred`, and also whenever the replay would take longer. A quorum can be waiting for a
+    /// producer.
+    WhenFaster {
+        /// See [`Self::Preferred`].
         min_height: u64,
     },
 }
@@ -71,10 +75,22 @@ pub struct NetworkLimits {
     pub max_child_queue_bytes: usize,
     /// The rate at which old blocks and snapshot parts are served to all peers together.
     pub serving_bytes_per_second: u64,
+    /// The number of those responses that are produced at a time.
+    pub serving_thread_count: usize,
+    /// The number of block ranges that a catch-up requests at a time.
+    pub max_range_requests: usize,
 }
 
 impl Default for NetworkLimits {
     fn default() -> Self {
+        Self::from_core_count(2)
+    }
+}
+
+impl NetworkLimits {
+    /// Returns limits at which a peer with `core_count` cores can feed another one's replay, and keeps
+    /// three quarters of them for itself.
+    pub fn from_core_count(core_count: usize) -> Self {
         Self {
             producer_fan_out: 4,
             follower_fan_out: 8,
@@ -82,7 +98,9 @@ impl Default for NetworkLimits {
             max_inbound_connections: 192,
             max_frame_bytes: 96 << 20,
             max_child_queue_bytes: 16 << 20,
-            serving_bytes_per_second: 80 << 20,
+            serving_bytes_per_second: (core_count.max(2) as u64).saturating_mul(40 << 20),
+            serving_thread_count: (core_count / 4).max(1),
+            max_range_requests: core_count.saturating_mul(2).clamp(4, 16),
         }
     }
 }

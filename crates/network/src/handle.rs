@@ -1,5 +1,6 @@
 //! Starts the network layer, and takes the node's calls.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use meterchain_types::{
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 use crate::message::{CertifiedHeader, Message};
 use crate::monitor::{maintain_tree, probe_peers};
@@ -19,10 +20,10 @@ use crate::relay::{MAX_TRANSACTION_BATCH_BYTES, ParentCommand, follow_parents, m
 use crate::server::accept_connections;
 use crate::shared::{NetworkState, VIOLATION_SUSPENSION_TICKS};
 use crate::survey::survey_peers;
-use crate::sync::{SyncState, deliver_blocks, relay_newest_blocks};
+use crate::sync::{SyncState, deliver_blocks, fetch_earlier_blocks, relay_newest_blocks};
 use crate::{
-    BranchConflict, Host, LineageOffer, LocalStatus, NetworkConfig, NetworkStatus, Runtime,
-    StartError,
+    BranchConflict, Host, LineageOffer, LocalStatus, NetworkConfig, NetworkStatus, PrunedPeer,
+    Runtime, StartError,
 };
 
 /// The running network layer. Only the async methods wait for a peer.
@@ -142,6 +143,18 @@ impl Network {
     /// highest certificate.
     pub async fn survey_peers(&self, context: &impl Runtime, window: Duration) {
         survey_peers(context, &self.shared, window).await;
+    }
+
+    /// Sends the blocks of `heights`, which precede the node's first, in order until `sender` is closed.
+    /// They are verified except for their branch, and the last batch can go beyond `heights`. It fails
+    /// if every reachable peer has pruned the next one.
+    pub async fn fetch_earlier_blocks(
+        &self,
+        context: impl Runtime,
+        heights: Range<u64>,
+        sender: mpsc::Sender<Vec<FinalBlock>>,
+    ) -> Result<(), PrunedPeer> {
+        fetch_earlier_blocks(context, self.shared.clone(), heights, sender).await
     }
 
     /// Returns the recoveries on the node's branch.

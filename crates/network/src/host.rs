@@ -13,6 +13,8 @@ pub struct LocalStatus {
     pub header: Arc<SignedHeader>,
     /// The epoch of the block after `header`.
     pub epoch: Arc<EpochConfig>,
+    /// The size of the state after `header`.
+    pub state_bytes: u64,
     /// Whether the node has caught up since it started.
     pub is_ready: bool,
     /// Whether the node votes in `epoch`, which makes it a root of the relay tree.

@@ -45,8 +45,8 @@ pub(crate) async fn accept_connections<E: Runtime>(
     let server = Arc::new(Server {
         shared,
         host,
-        recent_queue: ServingQueue::new(limits.serving_bytes_per_second),
-        bulk_queue: ServingQueue::new(limits.serving_bytes_per_second),
+        recent_queue: ServingQueue::new(&limits),
+        bulk_queue: ServingQueue::new(&limits),
     });
     loop {
         let Ok((source, sink, stream)) = listener.accept().await else {

@@ -1,5 +1,6 @@
 //! The state that the network layer's tasks share.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -29,7 +30,7 @@ pub(crate) struct NetworkState {
     pub history: HistoryStore,
     pub local: watch::Receiver<LocalStatus>,
     pub status: watch::Sender<NetworkStatus>,
-    pub verifier: FinalityVerifier,
+    pub verifier: Arc<FinalityVerifier>,
     pub addresses: Mutex<AddressBook>,
     /// See [`Hello::incarnation`].
     pub incarnation: Incarnation,
@@ -95,7 +96,7 @@ impl NetworkState {
             history,
             local,
             status,
-            verifier,
+            verifier: Arc::new(verifier),
             addresses: Mutex::new(addresses),
             sync: watch::Sender::default(),
             conflict: watch::Sender::new(None),

@@ -1,16 +1,21 @@
 //! Brings the node to the certified height: from recent blocks, by ranges, or from a snapshot.
 
+mod backfill;
 mod catch_up;
 mod delivery;
+mod fetcher;
 mod long_run;
 mod progress;
+mod range_request;
 mod relaying;
 mod schedule;
 mod serving;
 mod snapshot;
+mod snapshot_choice;
 mod sources;
 mod state;
 
+pub(crate) use backfill::fetch_earlier_blocks;
 pub(crate) use delivery::deliver_blocks;
 pub(crate) use relaying::relay_newest_blocks;
 pub(crate) use serving::{ServingQueue, read_range};

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meterchain_crypto::{HeaderError, verify_header};
-use meterchain_types::{Certificate, EpochConfig, FinalBlock, Hash, Lineage, SignedHeader};
+use meterchain_types::{
+    Certificate, EpochConfig, FinalBlock, Hash, Lineage, Signature, SignedHeader,
+};
 use parking_lot::Mutex;
 
 use crate::message::CertifiedHeader;
@@ -197,7 +199,10 @@ impl FinalityVerifier {
             if certificate.is_none() && (child.is_none() || block.header.next_epoch.is_some()) {
                 return Err(FinalityError::MissingCertificate(height));
             }
-            self.verify_header(&block.header, certificate.as_ref())?;
+            // Nobody signs the genesis block, so only its child proves it.
+            if height > 0 || certificate.is_some() || *block.header.signature() != Signature::ZERO {
+                self.verify_header(&block.header, certificate.as_ref())?;
+            }
             if !block.has_matching_body() {
                 return Err(FinalityError::WrongBody(height));
             }

@@ -144,8 +144,8 @@ impl NodeConfig {
         }
     }
 
-    /// A snapshot replaces the history, so a node that keeps every block never installs one. Nor
-    /// does one that starts at a `final_height` with blocks that it may still have to archive.
+    /// Returns when the node may replace its history by a snapshot. One that keeps every block never
+    /// does, nor one that starts at a `final_height` with blocks that it may still have to archive.
     pub fn get_snapshot_policy(&self, final_height: u64) -> SnapshotPolicy {
         let min_height = self.storage.snapshot_sync_min_height;
         match self.get_retention_bytes() {
@@ -165,13 +165,19 @@ impl NodeConfig {
         peer_filter: Arc<dyn PeerFilter>,
         final_height: u64,
     ) -> NetworkConfig {
-        // After a recovery from a snapshot, no peer can give an empty producer the first blocks.
+        let must_vote_soon = self.producer.is_some() && !self.writes_archive();
         let snapshot_policy = match self.get_snapshot_policy(final_height) {
+            // It keeps its blocks, and fetches those in between afterwards.
+            SnapshotPolicy::Never if must_vote_soon => SnapshotPolicy::WhenFaster {
+                min_height: u64::MAX,
+            },
+            SnapshotPolicy::Preferred { min_height } if must_vote_soon => {
+                SnapshotPolicy::WhenFaster { min_height }
+            }
             // The host then restarts the writer to import from its archive, or names the missing blocks.
             SnapshotPolicy::Never if self.get_retention_bytes().is_some() => {
                 SnapshotPolicy::WhenPruned
             }
-            SnapshotPolicy::Never if !self.storage.archive => SnapshotPolicy::WhenEmptyAndPruned,
             policy => policy,
         };
         NetworkConfig {

@@ -1,11 +1,11 @@
 //! Recovers a node and runs it, on any runtime.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use meterchain_chain::{Chain, ChainState};
 use meterchain_consensus::{ConsensusConfig, RuntimeContext};
 use meterchain_mempool::{Admission, Mempool};
-use meterchain_network::NetworkConfig;
+use meterchain_network::{Network, NetworkConfig, NetworkLimits};
 use meterchain_storage::snapshot::TrustAnchor;
 use meterchain_types::{Genesis, Hash, get_slot};
 use tracing::warn;
@@ -34,6 +34,8 @@ pub struct Node {
     pub metrics: Arc<NodeMetrics>,
     /// Serves snapshots of the final state.
     pub snapshots: SnapshotServer,
+    /// The relay network, once the node runs.
+    pub network: Arc<OnceLock<Network>>,
     snapshot_requests: SnapshotRequests,
     trust_anchor: TrustAnchor,
     config: NodeConfig,
@@ -101,6 +103,7 @@ impl Node {
         let (snapshots, snapshot_requests) = SnapshotServer::new(context.child("snapshots"));
         Ok(Self {
             snapshots,
+            network: Arc::default(),
             snapshot_requests,
             trust_anchor: TrustAnchor::new(chain_id, genesis),
             chain,
@@ -148,6 +151,7 @@ impl Node {
         let (network, relay_inputs) = wiring
             .start_network(network_config, self.trust_anchor)
             .await?;
+        self.network.get_or_init(|| network.clone());
         let (mesh, mesh_inputs) = consensus_config
             .map(|config| wiring.start_consensus(config, &network))
             .unzip();
@@ -190,11 +194,13 @@ impl Node {
 
     /// Returns the settings of the relay network.
     pub fn create_network_config(&self) -> NetworkConfig {
-        self.config.create_network_config(
+        let config = self.config.create_network_config(
             self.chain.id(),
             self.resources.network_keys.clone(),
             self.resources.peer_filter.clone(),
             self.recovered.state.header.height,
-        )
+        );
+        let limits = NetworkLimits::from_core_count(self.resources.workers.thread_count());
+        NetworkConfig { limits, ..config }
     }
 }

@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::{Fuse, FusedFuture};
 use meterchain_consensus::ChainStatus;
 use meterchain_network::{LocalStatus, Network, Runtime};
 use meterchain_types::get_block_time_us;
@@ -40,25 +41,25 @@ pub(crate) async fn publish_chain_status(
     chain_status: watch::Sender<ChainStatus>,
 ) {
     let has_recent_block = chain_status.borrow().has_recent_block;
-    let window = if has_recent_block {
-        SURVEY_WINDOW
-    } else {
-        OLD_BLOCK_SURVEY_WINDOW
-    };
-    let mut survey = pin!(network.survey_peers(&context, window).fuse());
+    let mut brief_survey = pin!(network.survey_peers(&context, SURVEY_WINDOW).fuse());
+    let mut long_survey = pin!(match has_recent_block {
+        true => Fuse::terminated(),
+        false => (network.survey_peers(&context, OLD_BLOCK_SURVEY_WINDOW)).fuse(),
+    });
     let mut network_status = network.subscribe();
-    let mut is_surveyed = false;
     loop {
         tokio::select! {
             biased;
-            () = &mut survey => is_surveyed = true,
+            () = &mut brief_survey => {}
+            () = &mut long_survey => {}
             Ok(()) = local_status.changed() => {}
             Ok(()) = network_status.changed() => {}
         }
         let local = local_status.borrow_and_update().clone();
         let status = ChainStatus {
             certificate: network.get_highest_certificate(),
-            is_surveyed,
+            is_surveyed: brief_survey.is_terminated() && long_survey.is_terminated(),
+            is_briefly_surveyed: brief_survey.is_terminated(),
             has_recent_block,
             applied_round: (local.header.next_epoch.is_none())
                 .then_some((local.header.epoch, local.header.view)),

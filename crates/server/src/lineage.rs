@@ -86,19 +86,21 @@ impl DataDirectory {
         Ok(fs::remove_file(path)?)
     }
 
-    /// Adopts the highest lineage of the seeds and the archive that the node accepts. Returns whether
-    /// a seed has answered.
+    /// Adopts the highest lineage of the seeds and the archive that the node accepts. Returns the
+    /// highest final height of a seed, if one has answered.
     pub(crate) fn adopt_highest_lineage(
         &self,
         config: &NodeConfig,
         anchor: &TrustAnchor,
         is_devnet: bool,
         (history, state_store): (&HistoryStore, &StateStore),
-    ) -> anyhow::Result<bool> {
+    ) -> anyhow::Result<Option<u64>> {
         // A backup must be restorable without the network key.
         let answers = self.query_seeds(config, anchor, is_devnet);
         let answers = answers.inspect_err(|error| warn!("cannot ask the seeds: {error:#}"));
-        let has_answer = answers.as_ref().is_ok_and(|answers| !answers.is_empty());
+        let seed_height = (answers.iter().flatten())
+            .map(|answer| answer.final_height)
+            .max();
         let seed_lineages =
             (answers.into_iter().flatten()).filter_map(|answer| answer.signed_lineage);
         let state = state_store.load_checkpoint()?.map(|(_, state)| state);
@@ -121,7 +123,7 @@ impl DataDirectory {
                 self.adopt_lineage(history, signed)?;
             }
         }
-        Ok(has_answer)
+        Ok(seed_height)
     }
 }
 

@@ -170,7 +170,8 @@ impl NodeProcess {
             checker: checker.clone(),
             status: status.clone(),
             required_height,
-            uses_snapshots: scenario.uses_snapshots(machine.index),
+            uses_snapshots: scenario.uses_snapshots(machine.index)
+                || scenario.list_key_holders().contains(&machine.index),
         });
         let (admission, mempool, metrics) = (
             node.admission.clone(),

@@ -4,7 +4,8 @@ use serde_json::Value;
 
 use crate::archive_restore::start_node;
 use crate::contract::run_to_completion;
-use crate::support::{TestDevnet, wait_until};
+use crate::lost_disks::wait_for_log;
+use crate::support::{TestDevnet, Workspace, get_json, wait_until};
 
 fn get_first_height(devnet: &TestDevnet, node_name: &str) -> u64 {
     devnet.get_json(node_name, "/v1/blocks?limit=1")["first_height"]
@@ -42,7 +43,8 @@ fn live_replayed_interrupted_and_restored_nodes_agree() {
         signed.extend(devnet.open_packs("p0", 200));
         devnet.run_verb("start f2");
         wait_until("f2 has replayed a block", || {
-            crate::support::get_json(&devnet.get_url("f2"), "/v1/blocks/1").is_ok()
+            get_json(&devnet.get_url("f2"), "/v1/status")
+                .is_ok_and(|status| status["final_height"] != 0)
         });
         devnet.run_verb("kill f2");
     }
@@ -178,4 +180,58 @@ fn snapshot_of_a_longer_conflicting_branch_replaces_no_final_block() {
         assert_eq!(devnet.get_height("f0"), height);
         (devnet.read_file("net/nodes/f0/node.log")).contains("saved the evidence")
     });
+}
+
+#[test]
+fn producer_starts_from_a_snapshot_and_fetches_its_history_once_a_peer_has_it() {
+    let workspace = Workspace::new();
+    workspace.run_json("devnet backfill --dir net --producers 1 --standbys 1 --followers 1 --accounts 10 --blocks 700 --transactions-per-block 2");
+    let devnet = TestDevnet::from_workspace(workspace);
+    devnet.wipe_node("s0");
+    devnet.wipe_node("f0");
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 701);
+    devnet.run_json("snapshot export --devnet net --output state.snapshot");
+    devnet.run_json("snapshot import --config net/nodes/f0/config.toml state.snapshot");
+    devnet.run_verb("start f0");
+    devnet.wait_for_height("f0", devnet.get_height("p0"));
+    let first_block = devnet.get_json("p0", "/v1/blocks/1");
+    let path = format!(
+        "/v1/transactions/{}",
+        first_block["entries"][0]["id"].as_str().unwrap()
+    );
+    let expected = devnet.get_json("p0", &path);
+
+    // No reachable peer has the first blocks.
+    devnet.run_verb("partition p0");
+    devnet.run_verb("start s0");
+    wait_for_log(
+        &devnet,
+        "s0",
+        "no reachable peer has those before its first",
+    );
+    devnet.run_verb("kill s0");
+    devnet.run_verb("heal");
+    devnet.run_verb("start s0");
+    wait_until("s0 has the first transaction", || {
+        let result = get_json(&devnet.get_url("s0"), &path);
+        let is_found = result.is_ok();
+        assert!(!is_found || result.is_ok_and(|result| result == expected));
+        is_found
+    });
+    wait_for_log(&devnet, "s0", "the history is complete");
+    assert_eq!(get_first_height(&devnet, "s0"), 0);
+
+    // The history rebuilds the state, and supplies an empty node.
+    devnet.run_verb("kill p0 s0");
+    devnet.wipe_node("f0");
+    std::fs::remove_dir_all(devnet.get_path("net/nodes/s0/data/state")).unwrap();
+    let address = devnet.load_config("s0").relay.listen_address.to_string();
+    devnet.edit_config("f0", |config| config.relay.seeds = vec![address]);
+    let stored_height = start_node(&devnet, "s0");
+    start_node(&devnet, "f0");
+    wait_until("f0 has replayed the chain", || {
+        devnet.get_height("f0") >= stored_height
+    });
+    assert_eq!(devnet.get_json("f0", "/v1/status")["first_height"], 0);
 }

@@ -64,7 +64,9 @@ impl<E: RuntimeContext> Poller<E> {
         {
             self.context.sleep(2 * RETRY_INTERVAL).await;
             let status = chain_status.borrow().clone();
-            is_surveyed = status.is_surveyed;
+            // Every quorum has a witness, which waits for its own survey if its disk can be a backup.
+            is_surveyed = status.is_surveyed
+                || (status.is_briefly_surveyed && self.scheme.gate.lock().is_disk_lost);
             if let Some(certificate) = &status.certificate {
                 if certificate.epoch > self.control.epoch {
                     return std::future::pending().await;

@@ -13,7 +13,7 @@ use crate::{Host, SnapshotPolicy, SyncStatus};
 
 /// The time for which a certified block may still be in transit from the parent or the mesh.
 const TRANSIT_TIMEOUT: Duration = Duration::from_millis(500);
-/// A node that prefers a snapshot replays blocks after this many failed downloads.
+/// A node that prefers a snapshot replays blocks after this many downloads in one catch-up.
 const MAX_PREFERRED_SNAPSHOT_ATTEMPTS: u32 = 3;
 const DECLINED_SNAPSHOT_DELAY: Duration = Duration::from_secs(2);
 
@@ -39,18 +39,18 @@ pub(crate) async fn deliver_blocks<E: Runtime>(
             survey_seeds(&context, &shared).await;
             has_asked_seeds = true;
         }
-        let snapshot_height = match shared.config.snapshot_policy {
-            SnapshotPolicy::Preferred { min_height }
-                if next_height == 1 && snapshot_attempt_count < MAX_PREFERRED_SNAPSHOT_ATTEMPTS =>
+        let policy = match shared.config.snapshot_policy {
+            SnapshotPolicy::Preferred { .. } | SnapshotPolicy::WhenFaster { .. }
+                if snapshot_attempt_count >= MAX_PREFERRED_SNAPSHOT_ATTEMPTS =>
             {
-                Some(min_height)
+                SnapshotPolicy::WhenPruned
             }
-            _ => None,
+            policy => policy,
         };
         // The task's end aborts the requests that are still in flight.
         let (task_shared, task_host) = (shared.clone(), host.clone());
         let catch_up = context.child("catch_up").spawn(move |context| {
-            CatchUp::new(context, task_shared, snapshot_height).fetch_blocks(task_host)
+            CatchUp::new(context, task_shared, policy).fetch_blocks(task_host)
         });
         let Ok(outcome) = catch_up.await else {
             return;
@@ -58,14 +58,20 @@ pub(crate) async fn deliver_blocks<E: Runtime>(
         shared
             .status
             .send_if_modified(|status| status.sync.take().is_some());
-        if let CatchUpOutcome::SnapshotNeeded { peer } = outcome {
-            if !host.accepts_snapshot(peer).await {
-                snapshot_attempt_count = MAX_PREFERRED_SNAPSHOT_ATTEMPTS;
-                context.sleep(DECLINED_SNAPSHOT_DELAY).await;
-                continue;
+        match outcome {
+            CatchUpOutcome::Complete => snapshot_attempt_count = 0,
+            CatchUpOutcome::SnapshotNeeded {
+                peer,
+                source_addresses,
+            } => {
+                if !host.accepts_snapshot(peer).await {
+                    snapshot_attempt_count = MAX_PREFERRED_SNAPSHOT_ATTEMPTS;
+                    context.sleep(DECLINED_SNAPSHOT_DELAY).await;
+                    continue;
+                }
+                snapshot_attempt_count = snapshot_attempt_count.saturating_add(1);
+                download_snapshot(&context, &shared, &host, source_addresses).await;
             }
-            snapshot_attempt_count = snapshot_attempt_count.saturating_add(1);
-            download_snapshot(&context, &shared, &host).await;
         }
     }
 }

@@ -3,48 +3,53 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::BoxFuture;
 use meterchain_storage::HistoryStore;
-use meterchain_types::{FinalBlock, LocalFault, decode};
-use tokio::sync::Mutex;
+use meterchain_types::LocalFault;
+use tokio::sync::{Mutex, Semaphore};
 
+use crate::NetworkLimits;
 use crate::connection::FrameWriter;
 use crate::error::PeerError;
 use crate::fair_pool::{FairPool, Lease};
 use crate::message::{Message, create_blocks_frame};
+use crate::peer::RESPONSE_TIMEOUT;
 use crate::runtime::Runtime;
 
 /// A response ends at the first certificate after this many bytes or blocks.
 const MAX_RESPONSE_BYTES: usize = 2 << 20;
 pub(super) const MAX_RESPONSE_BLOCKS: u64 = 256;
-/// The requests that may wait for their turn.
-const MAX_PENDING_REQUESTS: usize = 16;
-/// No response is produced while this many bytes of earlier ones are unsent.
-const MAX_UNSENT_BYTES: usize = 32 << 20;
+/// The requests that may wait for their turn, for each thread.
+const PENDING_REQUESTS_PER_THREAD: usize = 16;
+/// No response is produced while this many bytes of earlier ones are unsent, for each thread.
+const UNSENT_BYTES_PER_THREAD: usize = 32 << 20;
 
-/// Produces one response at a time, at a limited byte rate. Hosts take turns.
+/// Produces a few responses at a time, at a limited byte rate. Hosts take turns.
 pub(crate) struct ServingQueue {
     bytes_per_second: u64,
     pending_requests: FairPool,
     unsent_bytes: FairPool,
-    /// Only the request that holds its host's lock waits for `pause`.
+    /// Only the request that holds its host's lock waits for `threads`.
     host_locks: parking_lot::Mutex<BTreeMap<IpAddr, Weak<Mutex<()>>>>,
-    /// Completes when the previous response's share of the rate has elapsed.
-    pause: Mutex<Option<BoxFuture<'static, ()>>>,
+    threads: Semaphore,
+    /// When the earlier responses' share of the rate has elapsed.
+    ready_time: parking_lot::Mutex<SystemTime>,
 }
 
 impl ServingQueue {
-    pub(crate) fn new(bytes_per_second: u64) -> Self {
+    pub(crate) fn new(limits: &NetworkLimits) -> Self {
+        let thread_count = limits.serving_thread_count;
         Self {
-            bytes_per_second: bytes_per_second.max(1),
-            pending_requests: FairPool::new(MAX_PENDING_REQUESTS),
-            unsent_bytes: FairPool::new(MAX_UNSENT_BYTES),
+            bytes_per_second: limits.serving_bytes_per_second.max(1),
+            pending_requests: FairPool::new(
+                PENDING_REQUESTS_PER_THREAD.saturating_mul(thread_count),
+            ),
+            unsent_bytes: FairPool::new(UNSENT_BYTES_PER_THREAD.saturating_mul(thread_count)),
             host_locks: parking_lot::Mutex::default(),
-            pause: Mutex::new(None),
+            threads: Semaphore::new(thread_count),
+            ready_time: parking_lot::Mutex::new(SystemTime::UNIX_EPOCH),
         }
     }
 
@@ -77,22 +82,27 @@ impl ServingQueue {
         response: impl Future<Output = Option<Bytes>>,
     ) -> Option<(Bytes, Lease)> {
         let request_lease = self.pending_requests.try_acquire(host, context.current())?;
-        let turn = async {
-            let host_guard = self.get_host_lock(host).lock_owned().await;
-            let mut pause = self.pause.lock().await;
-            if let Some(pause) = pause.as_mut() {
-                pause.await;
-            }
-            *pause = None;
-            (host_guard, pause)
+        let get_pause = || {
+            let pause = self.ready_time.lock().duration_since(context.current());
+            pause.unwrap_or_default().min(RESPONSE_TIMEOUT)
         };
-        let (_host_guard, mut pause) = request_lease.run_until_revoked(turn).await.ok()?;
-        let lease = self.unsent_bytes.try_acquire(host, context.current())?;
+        let turn = async {
+            let _host_guard = self.get_host_lock(host).lock_owned().await;
+            let permit = self.threads.acquire().await;
+            if let Some(pause) = Some(get_pause()).filter(|pause| !pause.is_zero()) {
+                context.sleep(pause).await;
+            }
+            permit
+        };
+        let _permit = request_lease.run_until_revoked(turn).await.ok()?.ok()?;
+        let start_time = context.current();
+        let lease = self.unsent_bytes.try_acquire(host, start_time)?;
         let frame = response.await?;
         lease.set_weight(frame.len());
         lease.record_progress(context.current());
-        let seconds = frame.len() as f64 / self.bytes_per_second as f64;
-        *pause = Some(context.sleep(Duration::from_secs_f64(seconds)).boxed());
+        let share = Duration::from_secs_f64(frame.len() as f64 / self.bytes_per_second as f64);
+        let mut ready_time = self.ready_time.lock();
+        *ready_time = ready_time.max(start_time).checked_add(share)?;
         Some((frame, lease))
     }
 
@@ -128,7 +138,7 @@ pub(crate) fn read_range(
                 .is_some_and(|epoch| epoch.protocol_version != header.protocol_version)
         });
         let is_last = (height >= last_height || byte_count >= MAX_RESPONSE_BYTES || ends_version)
-            && decode::<FinalBlock>(&block).is_ok_and(|block| block.certificate.is_some());
+            && history.has_certificate(height)?;
         blocks.push(block);
         if is_last {
             return Ok(Some(create_blocks_frame(&blocks)));

@@ -14,7 +14,7 @@ use crate::message::Message;
 use crate::peer::{MAX_ROUND_TRIP, Peer, RESPONSE_TIMEOUT};
 use crate::runtime::{Runtime, run_with_timeout};
 use crate::shared::NetworkState;
-use crate::{Host, SnapshotInfo, SnapshotProgress};
+use crate::{Host, SnapshotInfo, SnapshotProgress, SyncStatus};
 
 /// The number of peers that are asked for a manifest at once.
 const MAX_SOURCE_COUNT: usize = 4;
@@ -39,16 +39,19 @@ struct Offer<E: Runtime> {
 /// The reason for which an import ended, with the peer that caused it if that is known.
 type ImportFailure = (Option<String>, PeerError);
 
-/// Installs a snapshot above the node's height, or returns after a failed attempt.
+/// Installs a snapshot above the node's height, or returns after a failed attempt. It first asks
+/// some of `known_addresses`, because random peers can be as empty as the node.
 pub(super) async fn download_snapshot<E: Runtime>(
     context: &E,
     shared: &Arc<NetworkState>,
     host: &impl Host,
+    mut known_addresses: BTreeSet<String>,
 ) {
     // When the host rejects parts from several peers as a whole, the faulty one is unknown. With
     // a single source it is known.
     for source_count in [MAX_SOURCE_COUNT, 1] {
-        let offers = collect_offers(context, shared, source_count).await;
+        let offers = collect_offers(context, shared, source_count, &known_addresses).await;
+        known_addresses.clear();
         let result = import_snapshot(context, shared, host, offers).await;
         shared
             .status
@@ -72,14 +75,15 @@ pub(super) async fn download_snapshot<E: Runtime>(
 }
 
 /// Asks up to `source_count` peers at the same time, so that most pin the same height, and returns
-/// the offers of the most frequent height.
+/// the offers of the most frequent height among the recent ones.
 async fn collect_offers<E: Runtime>(
     context: &E,
     shared: &Arc<NetworkState>,
     source_count: usize,
+    known_addresses: &BTreeSet<String>,
 ) -> Vec<Offer<E>> {
     let mut addresses = BTreeSet::new();
-    for _ in 0..source_count {
+    for index in 0..source_count {
         // Writing a snapshot costs CPU time, which followers can spare more easily.
         let role = if shared.draw_one_in(8) {
             Role::Producer
@@ -87,7 +91,10 @@ async fn collect_offers<E: Runtime>(
             Role::Follower
         };
         let mut book = shared.addresses.lock();
-        let address = book.choose_address(role, |address| addresses.contains(address));
+        let needs_known = index < known_addresses.len().min(source_count / 2);
+        let address = book.choose_address(role, |address| {
+            addresses.contains(address) || (needs_known && !known_addresses.contains(address))
+        });
         let is_first = addresses.is_empty();
         addresses.extend(address.filter(|address| is_first || !book.is_suspended(address)));
     }
@@ -107,6 +114,12 @@ async fn collect_offers<E: Runtime>(
         }
     };
     let _ = run_with_timeout(context, EXTRA_MANIFEST_TIMEOUT, remaining).await;
+    let max_height = offers.iter().map(|offer| offer.height).max().unwrap_or(0);
+    let is_proven = max_height <= shared.verifier.get_certified_height();
+    // A peer that is itself catching up offers an old state.
+    offers.retain(|offer| {
+        !is_proven || SyncStatus::from_heights(offer.height, max_height) < SyncStatus::FarBehind
+    });
     let heights = offers.iter().map(|offer| offer.height);
     let best_height = heights.clone().max_by_key(|height| {
         (

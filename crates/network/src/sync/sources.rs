@@ -6,13 +6,13 @@ use crate::PrunedPeer;
 use crate::address_book::Role;
 use crate::shared::NetworkState;
 
-/// The connections that may be opened in a burst. One more is allowed per tick.
-const MAX_CONNECTION_TOKENS: u32 = 6;
-
 /// Visits every known address once per round, so an honest peer is reached whatever others do.
 pub(super) struct SourceSelector {
     visited: BTreeSet<String>,
-    connection_tokens: u32,
+    prefers_producers: bool,
+    /// The connections that may be opened in a burst. One more is allowed per tick.
+    connection_tokens: usize,
+    max_connection_tokens: usize,
     is_round_complete: bool,
     has_seen_pruned_peer: bool,
     pruned_round_count: u32,
@@ -21,10 +21,13 @@ pub(super) struct SourceSelector {
 }
 
 impl SourceSelector {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(prefers_producers: bool, max_request_count: usize) -> Self {
+        let max_connection_tokens = max_request_count.saturating_add(2);
         Self {
             visited: BTreeSet::new(),
-            connection_tokens: MAX_CONNECTION_TOKENS,
+            prefers_producers,
+            connection_tokens: max_connection_tokens,
+            max_connection_tokens,
             is_round_complete: false,
             has_seen_pruned_peer: false,
             pruned_round_count: 0,
@@ -33,17 +36,17 @@ impl SourceSelector {
         }
     }
 
-    /// Returns the next address to connect to: the parent first, then peers with this node's role,
-    /// which keeps followers' catch-up away from the producers.
+    /// Returns the next address to connect to: the parent first, then peers of the preferred role,
+    /// which keeps followers' catch-up and all backfills away from the producers.
     pub(super) fn choose_address(
         &mut self,
         shared: &NetworkState,
-        is_connected: impl Fn(&str) -> bool,
+        is_saturated: impl Fn(&str) -> bool,
     ) -> Option<String> {
         let remaining_tokens = self.connection_tokens.checked_sub(1)?;
-        let is_excluded = |address: &str| self.visited.contains(address) || is_connected(address);
+        let is_excluded = |address: &str| self.visited.contains(address) || is_saturated(address);
         // In a mass join no follower has the blocks yet, so every fourth choice is a producer.
-        let role = if shared.local.borrow().is_producer || self.visited.len() % 4 == 3 {
+        let role = if self.prefers_producers || self.visited.len() % 4 == 3 {
             Role::Producer
         } else {
             Role::Follower
@@ -65,7 +68,7 @@ impl SourceSelector {
 
     pub(super) fn advance_tick(&mut self) {
         self.connection_tokens =
-            MAX_CONNECTION_TOKENS.min(self.connection_tokens.saturating_add(1));
+            (self.max_connection_tokens).min(self.connection_tokens.saturating_add(1));
         if std::mem::take(&mut self.is_round_complete) {
             self.visited.clear();
             self.round_count = self.round_count.saturating_add(1);

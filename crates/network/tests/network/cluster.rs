@@ -186,6 +186,7 @@ impl Cluster {
             chain: self.chain.clone(),
             history,
             local: watch::Sender::new(LocalStatus {
+                state_bytes: 0,
                 quorum_delay: Duration::ZERO,
                 header: blocks[0].block.header.clone(),
                 epoch: self.chain.lock().genesis_epoch.clone(),

@@ -25,6 +25,8 @@ pub fn create_snapshot_part(height: u64, index: u32) -> Bytes {
 pub struct HostState {
     /// The time that each `deliver_final` call takes.
     pub replay_time: Duration,
+    /// The further time for each of its blocks.
+    pub block_replay_time: Duration,
     /// Whether this producer has stopped finalizing blocks, although it answers its peers.
     pub is_stalled: bool,
     /// The time that each `deliver_transactions` call takes.
@@ -104,7 +106,8 @@ impl TestHost {
 impl Host for TestHost {
     async fn deliver_final(&self, blocks: Vec<FinalBlock>) {
         self.state.lock().delivery_count += 1;
-        let replay_time = self.state.lock().replay_time;
+        let block_time = self.state.lock().block_replay_time;
+        let replay_time = self.state.lock().replay_time + block_time * blocks.len() as u32;
         self.context.sleep(replay_time).await;
         let remaining_count = self.state.lock().dropped_delivery_count.checked_sub(1);
         match remaining_count {

@@ -1,9 +1,14 @@
 //! The switch to a snapshot, and its transfer.
 
-use meterchain_network::SnapshotPolicy;
+use std::ops::Range;
+use std::time::Duration;
+
+use commonware_runtime::{Clock, Supervisor};
+use meterchain_network::{PrunedPeer, SnapshotPolicy};
+use meterchain_types::FinalBlock;
 
 use crate::cluster::{Cluster, get_address, run_simulation};
-use crate::scripted_peer::{Fault, start_scripted_peer};
+use crate::scripted_peer::{BLOCK_FAULTS, Fault, start_scripted_peer};
 
 /// Starts producers that have pruned the start of a chain of 300 blocks.
 async fn add_pruned_producers(cluster: &mut Cluster, count: usize) {
@@ -131,9 +136,80 @@ fn new_node_catches_up_although_every_follower_declines_a_snapshot() {
 fn slow_source_does_not_set_the_pace_of_a_snapshot() {
     run_simulation(async |mut cluster| {
         add_pruned_producers(&mut cluster, 3).await;
-        cluster.nodes[1].host.state.lock().part_read_time = std::time::Duration::from_secs(4);
+        cluster.nodes[1].host.state.lock().part_read_time = Duration::from_secs(4);
         cluster.add_followers(1).await;
         cluster.run_until(20, has_installed_snapshot).await;
         assert!(cluster.nodes[1].host.state.lock().served_part_count > 0);
+    });
+}
+
+#[test]
+fn producer_takes_a_snapshot_only_if_its_replay_is_slow() {
+    for (block_time_ms, expects_snapshot) in [(1, false), (100, true)] {
+        run_simulation(async |mut cluster| {
+            cluster.snapshot_policy = SnapshotPolicy::WhenFaster {
+                min_height: u64::MAX,
+            };
+            cluster.add_producers(2).await;
+            cluster.isolated_names.lock().insert("n1".to_owned());
+            cluster.extend_chain(1_000);
+            cluster.nodes[1].host.state.lock().block_replay_time =
+                Duration::from_millis(block_time_ms);
+            cluster.isolated_names.lock().clear();
+            cluster.nodes[1].host.get_network().request_catch_up();
+            cluster.context.sleep(Duration::from_secs(3)).await;
+            assert!(cluster.is_converged());
+            assert_eq!(has_installed_snapshot(&cluster), expects_snapshot);
+        });
+    }
+}
+
+/// Returns the blocks that the last node gets for `heights`, and the result.
+async fn fetch_earlier_blocks(
+    cluster: &Cluster,
+    heights: Range<u64>,
+) -> (Vec<FinalBlock>, Result<(), PrunedPeer>) {
+    let (sender, mut batches) = tokio::sync::mpsc::channel(1);
+    let collect_blocks = async {
+        let mut blocks = Vec::new();
+        while let Some(batch) = batches.recv().await {
+            blocks.extend(batch);
+        }
+        blocks
+    };
+    let network = cluster.get_last_node().host.get_network();
+    network.record_genesis_epoch(cluster.chain.lock().genesis_epoch.clone());
+    let fetching = network.fetch_earlier_blocks(cluster.context.child("backfill"), heights, sender);
+    futures::join!(collect_blocks, fetching)
+}
+
+#[test]
+fn earlier_blocks_arrive_while_one_honest_peer_has_them() {
+    run_simulation(async |mut cluster| {
+        add_pruned_producers(&mut cluster, 1).await;
+        cluster.add_followers(1).await;
+        cluster.run_until(20, Cluster::is_converged).await;
+        let first_height = cluster.nodes[0]
+            .host
+            .history
+            .get_first_height()
+            .unwrap()
+            .unwrap();
+        let (blocks, result) = fetch_earlier_blocks(&cluster, 1..100).await;
+        assert_eq!(
+            (blocks, result),
+            (Vec::new(), Err(PrunedPeer { first_height }))
+        );
+
+        cluster.add_producers(1).await;
+        cluster.seed_addresses.push(get_address(2).to_string());
+        for fault in BLOCK_FAULTS {
+            let address = start_scripted_peer(&cluster, fault).await;
+            cluster.seed_addresses.push(address);
+        }
+        cluster.add_producers(1).await;
+        let (blocks, result) = fetch_earlier_blocks(&cluster, 1..300).await;
+        assert_eq!(result, Ok(()));
+        assert!(blocks[..299] == cluster.chain.lock().get_range(1, 299));
     });
 }

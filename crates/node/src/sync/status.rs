@@ -148,6 +148,7 @@ pub(crate) fn create_local_status(
     LocalStatus {
         header: state.header.clone(),
         epoch: state.epoch.clone(),
+        state_bytes: state.state.get_summary().byte_count as u64,
         is_ready: false,
         quorum_delay: Duration::ZERO,
         is_producer: producer_key.is_some_and(|key| state.epoch.find_producer(&key).is_some()),

@@ -65,22 +65,33 @@ pub(crate) fn catch_up_at_startup(
             // A recovery that had no writer is unknown to the archive. A handshake precedes a restart.
             let needs_seed = !config.relay.seeds.is_empty() && Restart::read_previous().is_none();
             let deadline = Instant::now() + SEED_TIMEOUT;
-            while !directory.adopt_highest_lineage(
-                config,
-                anchor,
-                genesis.is_devnet,
-                (&stores.0, &stores.1),
-            )? && needs_seed
-                && !stores.0.is_abandoned()
-                && stores.0.find_last_archived_height()? > Some(height)
-            {
+            let seed_height = loop {
+                let (history, is_devnet) = (&stores.0, genesis.is_devnet);
+                let seed_height = directory.adopt_highest_lineage(
+                    config,
+                    anchor,
+                    is_devnet,
+                    (history, &stores.1),
+                )?;
+                if seed_height.is_some()
+                    || !needs_seed
+                    || history.is_abandoned()
+                    || history.find_last_archived_height()? <= Some(height)
+                {
+                    break seed_height;
+                }
                 ensure!(
                     Instant::now() < deadline,
                     "no seed has told its incarnation, so the archive's blocks can be abandoned; without running seeds, use `meterchain blocks import --from-archive`"
                 );
                 std::thread::sleep(SEED_RETRY_DELAY);
-            }
-            if stores.0.is_abandoned() {
+            };
+            // Such a producer could only replay here. From its peers it can take a snapshot.
+            let prefers_peers = config.producer.is_some()
+                && archive_config.read_only
+                && policy == SnapshotPolicy::Never
+                && seed_height > stores.0.find_last_archived_height()?;
+            if stores.0.is_abandoned() || prefers_peers {
                 return Ok(());
             }
             install_latest_snapshot(config, genesis, &stores.0, &stores.1)?;

@@ -2,6 +2,7 @@
 //!
 //! Nothing else waits for these threads, and none of their failures stops the node.
 
+mod backfill;
 mod catch_up;
 mod missing_blocks;
 mod pack_repair;
@@ -21,6 +22,7 @@ use meterchain_storage::HistoryStore;
 use meterchain_storage::snapshot::TrustAnchor;
 use meterchain_types::{Certificate, SignedHeader};
 
+pub(crate) use self::backfill::Backfiller;
 pub(crate) use self::catch_up::catch_up_at_startup;
 pub use self::catch_up::{ArchiveImport, import_from_archive};
 pub(crate) use self::missing_blocks::fetch_missing_blocks;

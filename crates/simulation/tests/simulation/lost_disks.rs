@@ -156,8 +156,7 @@ fn producers_that_were_installed_after_the_launch_can_take_over() {
 
 /// Pending calls expire once such halts add up to their lifetime.
 #[test]
-#[should_panic(expected = "known issue: the halt for an emptied producer grows with the chain")]
-fn known_issue_halt_for_an_emptied_producer_does_not_grow_with_the_chain() {
+fn halt_for_an_emptied_producer_does_not_grow_with_the_chain() {
     let count_missed_slots = |wipe_time_ms: u64| {
         let mut scenario = Scenario {
             transfers_per_second: 100,
@@ -172,6 +171,6 @@ fn known_issue_halt_for_an_emptied_producer_does_not_grow_with_the_chain() {
         rayon::join(|| count_missed_slots(4_250), || count_missed_slots(34_250));
     assert!(
         late_count <= early_count + 4,
-        "known issue: the halt for an emptied producer grows with the chain: from {early_count} to {late_count} slots"
+        "the halt for an emptied producer grows with the chain: from {early_count} to {late_count} slots"
     );
 }

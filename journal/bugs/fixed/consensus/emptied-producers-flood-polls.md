@@ -15,7 +15,7 @@ reply, so two emptied producers exchanged requests without end, and each retry s
 On an idle chain with 21 emptied producers, each uses 8% of a core, against 23% before, 20% on 0.3.0 and 3% for a producer that votes (one run each).
 
 The unchanged audit then got through all of its faults on 27a820d, on the same 32 Intel cores. `wipe_disks` took 22 s instead of 64, so the
-chain was shorter, and the 21 producers replayed its 1,262 blocks in 102 s. That is one run, and it [failed for expired transactions](../../open/replay-prolongs-halt.md).
+chain was shorter, and the 21 producers replayed its 1,262 blocks in 102 s. That is one run, and it [failed for expired transactions](replay-prolongs-halt.md).
 
 **Cost.** A peer that has regained its vote is asked up to 50 ms later.
 

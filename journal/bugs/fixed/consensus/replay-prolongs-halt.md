@@ -1,6 +1,6 @@
 # A halt for emptied producers grows with the chain, and the 21-producer audit fails on a slow machine
 
-Status: open.
+Status: fixed.
 
 **Found by** the promise audit with 21 producers at 4,000 transactions a second, on 27a820d and 32 Intel Xeon cores. Every fault ended
 within its limit, and the checker found one violation: 209,444 of the load's 4,001,562 transactions were not seen final by their
@@ -12,9 +12,12 @@ worker thread each. `wipe_all_producers` halted the chain for 132 s, `wipe_disk_
 most about 10,000 transactions in the fair order, not the oldest first. The audit passed on f1dbf45, and on release 0.3.0
 on a machine that needed 45 s for a recovery of `change_producers_and_lose_disks`, against about 95 s here.
 
-**Attempts.** [Ending a flood of polls](../fixed/consensus/emptied-producers-flood-polls.md) brought each recovery within its limit, but not their sum.
+**Attempts.** [Ending a flood of polls](emptied-producers-flood-polls.md) brought each recovery within its limit, but not their sum.
 The replay is as fast as in 0.3.0. More worker threads would shorten only the second halt, because 21 replays already use every core.
 Starting from a snapshot by default would end the dependence, but emptied producers would then no longer hold the history. Neither was
 built, and the audit is unchanged.
 
-**Test.** `lost_disks::known_issue_halt_for_an_emptied_producer_does_not_grow_with_the_chain` is expected to fail. It shows the growth, not the expiry.
+**Fix.** A producer [votes from a snapshot and fetches its history afterwards](../../../decisions/network/snapshot-then-backfill.md). A lost disk also
+no longer waits the 4 s that are meant for a disk that can be a backup.
+
+**Test.** `lost_disks::halt_for_an_emptied_producer_does_not_grow_with_the_chain`.
