@@ -188,7 +188,6 @@ fn producer_starts_from_a_snapshot_and_fetches_its_history_once_a_peer_has_it() 
     workspace.run_json("devnet backfill --dir net --producers 1 --standbys 1 --followers 1 --accounts 10 --blocks 700 --transactions-per-block 2");
     let devnet = TestDevnet::from_workspace(workspace);
     devnet.wipe_node("s0");
-    devnet.wipe_node("f0");
     devnet.run_verb("start p0");
     devnet.wait_for_height("p0", 701);
     devnet.run_json("snapshot export --devnet net --output state.snapshot");
@@ -198,7 +197,7 @@ fn producer_starts_from_a_snapshot_and_fetches_its_history_once_a_peer_has_it() 
     let first_block = devnet.get_json("p0", "/v1/blocks/1");
     let path = format!(
         "/v1/transactions/{}",
-        first_block["entries"][0]["id"].as_str().unwrap()
+        first_block["transactions"][0]["id"].as_str().unwrap()
     );
     let expected = devnet.get_json("p0", &path);
 
