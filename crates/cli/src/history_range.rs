@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use meterchain_client::NodeStatus;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use crate::options::Network;
@@ -93,17 +94,21 @@ pub async fn check_range_start(
 
 /// Returns the slot of the block at `height`.
 pub async fn download_slot(network: &Network, height: u64) -> anyhow::Result<u64> {
-    let slot = download_block(network, height, "none").await?["slot"].as_u64();
+    let slot = download_block::<Value>(network, height, "none").await?["slot"].as_u64();
     slot.with_context(|| format!("block {height} has no slot"))
 }
 
 /// Returns the id of the block at `height`.
 pub async fn download_block_id(network: &Network, height: u64) -> anyhow::Result<Value> {
-    Ok(download_block(network, height, "none").await?["id"].take())
+    Ok(download_block::<Value>(network, height, "none").await?["id"].take())
 }
 
 /// Returns the block at `height` with receipts of `detail`, from any node that has it.
-pub async fn download_block(network: &Network, height: u64, detail: &str) -> anyhow::Result<Value> {
+pub async fn download_block<T: DeserializeOwned>(
+    network: &Network,
+    height: u64,
+    detail: &str,
+) -> anyhow::Result<T> {
     let path = format!("/v1/blocks/{height}?receipts={detail}");
     (network
         .client

@@ -48,10 +48,10 @@ impl Format {
     }
 }
 
-fn format_text(value: &Value) -> Option<String> {
+fn format_text(value: Value) -> Option<String> {
     match value {
         Value::Null => None,
-        Value::String(text) => Some(text.clone()),
+        Value::String(text) => Some(text),
         value => Some(value.to_string()),
     }
 }
@@ -73,7 +73,11 @@ fn protect_text(text: String) -> String {
 /// where that is the separator. PostgreSQL cannot store the character U+0000, and `psql` ends the
 /// data at a line `\.` even within quotes.
 fn quote_text(text: String) -> String {
-    let text = protect_text(text.replace('\0', "\u{fffd}"));
+    let text = protect_text(text);
+    if !text.contains(['\0', '\n', '"']) {
+        return ["\"", &text, "\""].concat();
+    }
+    let text = text.replace('\0', "\u{fffd}");
     let protect_line = |(index, line): (usize, &str)| match index > 0
         && line.trim_start_matches('\'').trim_end_matches(['\r', '\n']) == "\\."
     {
@@ -84,20 +88,18 @@ fn quote_text(text: String) -> String {
     format!("\"{}\"", text.replace('"', "\"\""))
 }
 
-fn format_cell(column_type: ColumnType, value: &Value) -> String {
-    match (column_type, value.as_u64()) {
-        (ColumnType::Time, Some(time_us)) => {
-            let time = SystemTime::UNIX_EPOCH + Duration::from_micros(time_us);
-            humantime::format_rfc3339_millis(time).to_string()
-        }
-        _ => match format_text(value) {
-            None => String::new(),
-            Some(text) if value.is_number() || value.is_boolean() => text,
-            // After an upgrade of the contract, a cell can have another type than its column.
-            Some(text) if column_type != ColumnType::Text && is_integer(&text) => text,
-            Some(text) if value.is_string() => quote_text(text),
-            Some(json) => quote_text(replace_null_escapes(&json)),
-        },
+fn format_cell(column_type: ColumnType, value: Value) -> String {
+    if let (ColumnType::Time, Some(time_us)) = (column_type, value.as_u64()) {
+        let time = SystemTime::UNIX_EPOCH + Duration::from_micros(time_us);
+        return humantime::format_rfc3339_millis(time).to_string();
+    }
+    match value {
+        Value::Null => String::new(),
+        // After an upgrade of the contract, a cell can have another type than its column.
+        Value::String(text) if column_type != ColumnType::Text && is_integer(&text) => text,
+        Value::String(text) => quote_text(text),
+        Value::Number(_) | Value::Bool(_) => value.to_string(),
+        Value::Array(_) | Value::Object(_) => quote_text(replace_null_escapes(&value.to_string())),
     }
 }
 
@@ -115,14 +117,17 @@ fn is_integer(text: &str) -> bool {
 
 fn write_csv(spool: &Spool, file: &File) -> anyhow::Result<usize> {
     // The writer of the `csv` crate cannot quote an empty text and leave a null bare.
-    let (mut writer, columns) = (BufWriter::new(file), spool.get_columns());
+    let (mut writer, columns) = (BufWriter::with_capacity(1 << 20, file), spool.get_columns());
     let names = columns.iter().map(|column| quote_text(column.name.clone()));
     writeln!(writer, "{}", Vec::from_iter(names).join(","))?;
+    let format_line = |row: Vec<Value>| {
+        let cells =
+            (columns.iter().zip(row)).map(|(column, value)| format_cell(column.column_type, value));
+        Vec::from_iter(cells).join(",")
+    };
     let mut row_count = 0;
-    for row in spool.read_rows()? {
-        let cells = (columns.iter().zip(row?))
-            .map(|(column, value)| format_cell(column.column_type, &value));
-        writeln!(writer, "{}", Vec::from_iter(cells).join(","))?;
+    for line in spool.convert_rows(format_line)? {
+        writeln!(writer, "{}", line?)?;
         row_count += 1;
     }
     writer.flush()?;
@@ -151,15 +156,16 @@ fn write_parquet(spool: &Spool, file: &File) -> anyhow::Result<usize> {
     let properties = WriterProperties::builder().set_compression(Compression::SNAPPY);
     let mut writer =
         SerializedFileWriter::new(file, schema.build()?.into(), properties.build().into())?;
-    let (mut rows, mut row_count) = (spool.read_rows()?.peekable(), 0);
+    // A parsed value takes many times the memory of its text.
+    let rows = spool.convert_rows(|row| Vec::from_iter(row.into_iter().map(format_text)))?;
+    let (mut rows, mut row_count) = (rows.peekable(), 0);
     while rows.peek().is_some() {
-        // A parsed value takes many times the memory of its text.
         let (mut group, mut byte_count) = (Vec::new(), 0);
         while group.len() < ROWS_PER_GROUP
             && byte_count < MAX_GROUP_BYTES
             && let Some(row) = rows.next()
         {
-            let cells = Vec::from_iter(row?.iter().map(format_text));
+            let cells = row?;
             byte_count += cells.iter().flatten().map(String::len).sum::<usize>();
             group.push(cells);
         }
@@ -236,7 +242,7 @@ mod tests {
             (ColumnType::Text, "5".into(), "\"'5\""),
             (ColumnType::Text, "a\";\0".into(), "\"a\"\";\u{fffd}\""),
         ] {
-            assert_eq!(format_cell(column_type, &value), expected);
+            assert_eq!(format_cell(column_type, value), expected);
         }
     }
 

@@ -3,6 +3,7 @@
 mod blocks;
 mod formats;
 mod receipts;
+mod rows;
 mod spool;
 mod table;
 
@@ -10,8 +11,9 @@ use std::path::PathBuf;
 
 use serde_json::json;
 
-use self::blocks::{BlockSelection, Subject};
+use self::blocks::BlockSelection;
 use self::formats::Format;
+use self::rows::Subject;
 use self::spool::Spool;
 use self::table::TableSelection;
 use crate::backup::OutputFile;

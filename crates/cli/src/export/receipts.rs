@@ -8,19 +8,16 @@ use crate::options::Network;
 /// Half of the decoded bytes after which a node's response has hex for values that match their ABI.
 const MIN_TRUNCATED_BYTES: usize = 16 << 20;
 
-/// Downloads each of `receipts`, which are from one response, again if that was too large to decode it.
-pub async fn decode_receipts(network: &Network, receipts: &mut [Value]) -> anyhow::Result<()> {
-    let count_bytes = |receipt: &Value| receipt.to_string().len();
-    if !receipts.iter().any(has_hex_field)
-        || receipts.iter().map(count_bytes).sum::<usize>() < MIN_TRUNCATED_BYTES
-    {
-        return Ok(());
-    }
-    for receipt in receipts.iter_mut().filter(|receipt| has_hex_field(receipt)) {
-        let mut decoded = download_receipt(network, &receipt["id"]).await?;
-        decoded["matching_event_indexes"] = receipt["matching_event_indexes"].take();
-        *receipt = decoded;
-    }
+/// Returns whether `receipt`, from a response of `response_bytes`, may have hex only because that was too large.
+pub fn is_truncated(receipt: &Value, response_bytes: usize) -> bool {
+    response_bytes >= MIN_TRUNCATED_BYTES && has_hex_field(receipt)
+}
+
+/// Replaces `receipt` with the one that has a response of its own.
+pub async fn decode_receipt(network: &Network, receipt: &mut Value) -> anyhow::Result<()> {
+    let mut decoded = download_receipt(network, &receipt["id"]).await?;
+    decoded["matching_event_indexes"] = receipt["matching_event_indexes"].take();
+    *receipt = decoded;
     Ok(())
 }
 
@@ -36,18 +33,16 @@ fn has_hex_field(item: &Value) -> bool {
         || children.any(has_hex_field)
 }
 
-/// If `receipt` is a retry that settled an owed call, moves its events to the receipt of the
-/// transaction that drew, and returns that with the retry's block and id and with only this call.
-pub async fn extract_settled_call(
-    network: &Network,
-    receipt: &mut Value,
-) -> anyhow::Result<Option<Value>> {
-    if receipt["contract"] != "system"
-        || receipt["action"] != "retry_call"
-        || receipt["outcome"] != "executed"
-    {
-        return Ok(None);
-    }
+/// Returns whether `receipt` is of a retry that settled an owed call.
+pub fn is_settlement(receipt: &Value) -> bool {
+    receipt["contract"] == "system"
+        && receipt["action"] == "retry_call"
+        && receipt["outcome"] == "executed"
+}
+
+/// Moves the events of the settlement `receipt` to the receipt of the transaction that drew, and
+/// returns that with the retry's block and id and with only this call.
+pub async fn extract_settled_call(network: &Network, receipt: &mut Value) -> anyhow::Result<Value> {
     let call_id = receipt["args"]["id"].clone();
     let transaction_id = call_id.as_str().and_then(|id| id.get(..64));
     let mut origin = (download_receipt(network, &transaction_id.into()).await)
@@ -63,7 +58,7 @@ pub async fn extract_settled_call(
     }
     origin["events"] = receipt["events"].take();
     origin["calls"] = json!([call]);
-    Ok(Some(origin))
+    Ok(origin)
 }
 
 async fn download_receipt(network: &Network, id: &Value) -> anyhow::Result<Value> {

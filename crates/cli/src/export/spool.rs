@@ -4,17 +4,21 @@
 //! the length of `rows` and the position at which the download continues.
 
 use std::fs::{self, File};
-use std::io::{BufReader, ErrorKind, Read, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+const COMPRESSION_LEVEL: i32 = 1;
+/// The JSON of the rows that are converted at a time, on all cores.
+const CONVERTED_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ColumnType {
@@ -44,11 +48,33 @@ struct Progress {
     row_count: u64,
 }
 
+/// Consecutive rows in their stored form, which any thread can create.
+pub struct RowBatch {
+    frame: Vec<u8>,
+    row_count: usize,
+}
+
+impl RowBatch {
+    pub fn new(rows: &[Vec<Value>]) -> anyhow::Result<Self> {
+        let mut text = Vec::new();
+        for row in rows {
+            serde_json::to_writer(&mut text, row)?;
+        }
+        Ok(Self {
+            frame: match rows {
+                [] => Vec::new(),
+                _ => zstd::bulk::compress(&text, COMPRESSION_LEVEL)?,
+            },
+            row_count: rows.len(),
+        })
+    }
+}
+
 pub struct Spool {
     directory: PathBuf,
     rows: File,
     progress: Progress,
-    unsaved_rows: Vec<u8>,
+    unsaved_frames: Vec<u8>,
     /// The number of saved rows that precede the range of this run.
     skipped_row_count: usize,
     saved_at: Instant,
@@ -94,7 +120,7 @@ impl Spool {
             directory,
             rows,
             progress,
-            unsaved_rows: Vec::new(),
+            unsaved_frames: Vec::new(),
             skipped_row_count: 0,
             saved_at: Instant::now(),
             reported_at: Instant::now(),
@@ -120,20 +146,20 @@ impl Spool {
             query: self.progress.query.take(),
             ..Progress::default()
         };
-        self.unsaved_rows.clear();
+        self.unsaved_frames.clear();
         self.skipped_row_count = 0;
         self.store_progress()?;
         Ok(self.rows.set_len(0)?)
     }
 
-    /// Makes [`Self::read_rows`] start at the first saved row for which `is_skipped` is false.
+    /// Makes [`Self::convert_rows`] start at the first saved row for which `is_skipped` is false.
     pub fn skip_leading_rows(
         &mut self,
-        is_skipped: impl Fn(&[Value]) -> bool,
+        is_skipped: impl Fn(&[Value]) -> bool + Sync,
     ) -> anyhow::Result<()> {
         let mut row_count = 0;
-        for row in self.read_rows()? {
-            if !is_skipped(&row?) {
+        for is_skipped in self.convert_rows(|row| is_skipped(&row))? {
+            if !is_skipped? {
                 break;
             }
             row_count += 1;
@@ -142,16 +168,16 @@ impl Spool {
         Ok(())
     }
 
-    /// Adds `rows`, after which the download continues at `position`.
+    /// Adds `batches`, after which the download continues at `position`.
     pub fn append_rows(
         &mut self,
-        rows: Vec<Vec<Value>>,
+        batches: Vec<RowBatch>,
         position: &impl Serialize,
     ) -> anyhow::Result<()> {
-        for row in &rows {
-            serde_json::to_writer(&mut self.unsaved_rows, row)?;
+        for batch in batches {
+            self.unsaved_frames.extend(batch.frame);
+            self.progress.row_count += batch.row_count as u64;
         }
-        self.progress.row_count += rows.len() as u64;
         let is_first = self.progress.position.is_null();
         self.progress.position = serde_json::to_value(position)?;
         if is_first || self.saved_at.elapsed() >= SAVE_INTERVAL {
@@ -165,10 +191,10 @@ impl Spool {
     }
 
     pub fn save_progress(&mut self) -> anyhow::Result<()> {
-        let frame = zstd::bulk::compress(&std::mem::take(&mut self.unsaved_rows), 1)?;
-        self.rows.write_all(&frame)?;
+        let frames = std::mem::take(&mut self.unsaved_frames);
+        self.rows.write_all(&frames)?;
         self.rows.sync_data()?;
-        self.progress.byte_count += frame.len() as u64;
+        self.progress.byte_count += frames.len() as u64;
         self.store_progress()
     }
 
@@ -181,17 +207,46 @@ impl Spool {
         Ok(())
     }
 
-    /// Returns the saved rows.
-    pub fn read_rows(
+    /// Returns what `convert`, which runs on all cores, makes of each saved row.
+    pub fn convert_rows<T: Send>(
         &self,
-    ) -> anyhow::Result<impl Iterator<Item = serde_json::Result<Vec<Value>>>> {
+        convert: impl Fn(Vec<Value>) -> T + Sync,
+    ) -> anyhow::Result<impl Iterator<Item = anyhow::Result<T>>> {
         let file = File::open(self.directory.join("rows"))?.take(self.progress.byte_count);
-        let reader = BufReader::new(zstd::Decoder::new(file)?);
-        let rows = serde_json::Deserializer::from_reader(reader).into_iter();
-        Ok(rows.skip(self.skipped_row_count))
+        let mut reader = BufReader::new(file);
+        let groups = std::iter::from_fn(move || {
+            let convert_frame = |text: Vec<u8>| {
+                let rows = serde_json::Deserializer::from_slice(&text).into_iter();
+                Vec::from_iter(rows.map(|row| Ok(convert(row?))))
+            };
+            match read_frames(&mut reader) {
+                Ok(frames) if frames.is_empty() => None,
+                Ok(frames) => Some(frames.into_par_iter().map(convert_frame).collect()),
+                Err(error) => Some(vec![vec![Err(error.into())]]),
+            }
+        });
+        let mut skipped_count = self.skipped_row_count;
+        Ok(groups.flatten().flatten().skip_while(move |row| {
+            let is_skipped = row.is_ok() && skipped_count > 0;
+            skipped_count -= usize::from(is_skipped);
+            is_skipped
+        }))
     }
 
     pub fn remove(self) -> std::io::Result<()> {
         fs::remove_dir_all(&self.directory)
     }
+}
+
+/// Decompresses the next frames, or none at the end of `reader`.
+fn read_frames(reader: &mut impl BufRead) -> std::io::Result<Vec<Vec<u8>>> {
+    let (mut frames, mut byte_count) = (Vec::new(), 0);
+    let mut context = zstd::zstd_safe::DCtx::create();
+    while byte_count < CONVERTED_BYTES && !reader.fill_buf()?.is_empty() {
+        let mut text = Vec::new();
+        let decoder = zstd::Decoder::with_context(&mut *reader, &mut context);
+        byte_count += decoder.single_frame().read_to_end(&mut text)?;
+        frames.push(text);
+    }
+    Ok(frames)
 }

@@ -7,7 +7,7 @@ use meterchain_types::Name;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::spool::{Column, ColumnType, Spool};
+use super::spool::{Column, ColumnType, RowBatch, Spool};
 use crate::history_range::download_block_id;
 use crate::options::Network;
 
@@ -182,7 +182,8 @@ impl TableSelection {
                         .map(|pointer| row.pointer(pointer).cloned().unwrap_or_default()),
                 )
             });
-            spool.append_rows(rows.collect(), &page.position)?;
+            let batch = RowBatch::new(&Vec::from_iter(rows))?;
+            spool.append_rows(vec![batch], &page.position)?;
             position = Some(page.position);
         }
     }
