@@ -44,12 +44,13 @@ pub struct ApiConfig {
     pub max_refusal_rate: NonZeroU32,
     /// The number of open subscriptions and `/v1/stream` responses.
     pub max_streams: u32,
-    /// The number of threads that serve connections. The default is half the cores, at most 4.
+    /// The number of threads that serve connections. The default is half the cores.
     pub io_threads: Option<NonZeroUsize>,
-    /// The number of threads that read state and history.
-    pub read_threads: usize,
-    /// The number of threads that run short simulations, and of those that run long ones.
-    pub simulation_threads: usize,
+    /// The number of threads that read state and history. The default is half the cores, at least 2.
+    pub read_threads: Option<usize>,
+    /// The number of threads that run short simulations, and of those that run long ones. The
+    /// default is a quarter of the cores.
+    pub simulation_threads: Option<usize>,
     /// The origins whose pages may call the API, such as `https://game.example`, or `*` for all.
     pub cors_origins: Vec<String>,
 }
@@ -71,8 +72,8 @@ impl Default for ApiConfig {
             max_refusal_rate: const { NonZeroU32::new(5_000).unwrap() },
             max_streams: 131_072,
             io_threads: None,
-            read_threads: 2,
-            simulation_threads: 1,
+            read_threads: None,
+            simulation_threads: None,
             cors_origins: Vec::new(),
         }
     }
@@ -86,4 +87,22 @@ impl ApiConfig {
             ..Self::default()
         }
     }
+
+    pub(crate) fn get_io_thread_count(&self) -> usize {
+        // On two cores a second thread mostly wakes the first, and takes the core of the replay.
+        (self.io_threads).map_or_else(|| divide_cores(2), NonZeroUsize::get)
+    }
+
+    pub(crate) fn get_read_thread_count(&self) -> usize {
+        self.read_threads.unwrap_or_else(|| divide_cores(2).max(2))
+    }
+
+    pub(crate) fn get_simulation_thread_count(&self) -> usize {
+        self.simulation_threads.unwrap_or_else(|| divide_cores(4))
+    }
+}
+
+fn divide_cores(divisor: usize) -> usize {
+    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    (core_count / divisor).max(1)
 }

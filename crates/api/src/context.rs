@@ -62,16 +62,16 @@ impl Context {
             bulk_permits: Semaphore::new(MAX_BULK_TASK_COUNT),
             is_draining: watch::Sender::new(false),
             reload_signal: Notify::new(),
-            reads: FairPool::new("read", config.read_threads, READ_QUEUE_LENGTH),
+            reads: FairPool::new("read", config.get_read_thread_count(), READ_QUEUE_LENGTH),
             archive_reads: FairPool::new("archive", ARCHIVE_THREAD_COUNT, ARCHIVE_QUEUE_LENGTH),
             simulations: FairPool::new(
                 "simulation",
-                config.simulation_threads,
+                config.get_simulation_thread_count(),
                 SIMULATION_QUEUE_LENGTH,
             ),
             long_simulations: FairPool::new(
                 "long simulation",
-                config.simulation_threads,
+                config.get_simulation_thread_count(),
                 SIMULATION_QUEUE_LENGTH,
             ),
             connections: Arc::new(ConnectionTable::new(

@@ -10,8 +10,8 @@ mod trust_anchor;
 
 pub use file_system::{DiskFileSystem, FileSystem, MemoryFileSystem};
 pub use history::{
-    ArchivedBranch, FinalityCheck, HistoryConfig, HistoryCursor, HistoryFilter, HistoryPage,
-    HistoryStore, InvalidCursor, StoredTransaction, TopicSource,
+    ArchivedBranch, BlockTotals, FinalityCheck, HistoryConfig, HistoryCursor, HistoryFilter,
+    HistoryPage, HistoryStore, InvalidCursor, StoredTransaction, TopicSource,
 };
 pub use lineage::{InvalidLineage, OperatorKeys, SignedLineage};
 pub use meterchain_state::PastState;

@@ -8,7 +8,6 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::context::Context;
 
-const MAX_DEFAULT_THREAD_COUNT: usize = 4;
 /// The number of watched transactions from which the node counts as under load.
 const MIN_MODERATED_WATCHERS: usize = 128;
 
@@ -17,13 +16,7 @@ pub struct IoThreads(Option<Runtime>);
 
 impl IoThreads {
     pub fn start(context: &Arc<Context>) -> io::Result<(Self, Handle)> {
-        let thread_count = match context.config.io_threads {
-            Some(thread_count) => thread_count.get(),
-            // On two cores a second thread mostly wakes the first, and takes the core of the replay.
-            None => {
-                (std::thread::available_parallelism()?.get() / 2).clamp(1, MAX_DEFAULT_THREAD_COUNT)
-            }
-        };
+        let thread_count = context.config.get_io_thread_count();
         let context = context.clone();
         let runtime = Builder::new_multi_thread()
             .worker_threads(thread_count)

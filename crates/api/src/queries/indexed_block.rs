@@ -6,11 +6,12 @@ use std::sync::{Arc, OnceLock};
 
 use ahash::HashMap;
 use meterchain_models::ReceiptDetail;
+use meterchain_storage::BlockTotals;
 use meterchain_types::{Block, BlockEntry, LocalFault, TransactionId};
 
 use crate::payload::append_json;
 use crate::queries::postings::{FilterField, Postings};
-use crate::queries::receipts::{FinalEntry, ReceiptDecoder, describe_block};
+use crate::queries::receipts::{FinalEntry, ReceiptDecoder, summarize_block};
 
 /// A longer receipt is encoded for each subscriber, so that the cache stays near the block's size.
 const MAX_CACHED_RECEIPT_BYTES: usize = 2 << 10;
@@ -79,8 +80,9 @@ impl IndexedBlock {
     /// Returns the JSON object of the block without `transactions`.
     pub fn get_summary_text(&self) -> &[u8] {
         self.summary_text.get_or_init(|| {
-            let mut text = Vec::new();
-            append_json(&mut text, &describe_block(&self.block, None));
+            let (mut text, mut totals) = (Vec::new(), BlockTotals::default());
+            (self.block.entries.iter()).for_each(|entry| totals.add_receipt(&entry.receipt));
+            append_json(&mut text, &summarize_block(&self.block.header, totals));
             text
         })
     }

@@ -6,8 +6,10 @@ use meterchain_models::{
     self as models, BriefReceipt, ErrorDetails, JsonText, ReceiptDetail, RecordedInput,
     SelectedReceipt,
 };
+use meterchain_storage::BlockTotals;
 use meterchain_types::{
-    Block, BlockEntry, CallId, DeferredCall, ErrorCode, Event, Input, Name, SystemRequest,
+    Block, BlockEntry, CallId, DeferredCall, ErrorCode, Event, Input, Name, SignedHeader,
+    SystemRequest,
 };
 use serde_json::value::{RawValue, to_raw_value};
 
@@ -16,16 +18,12 @@ use crate::queries::abi_cache::{AbiCache, ReceiptAbi};
 /// An ABI can turn one byte into 128 bytes of JSON. Beyond this much, a response has hex instead.
 pub const MAX_DECODED_BYTES: usize = 32 << 20;
 
-pub fn describe_block(block: &Block, transactions: Option<Vec<SelectedReceipt>>) -> models::Block {
+pub fn summarize_block(header: &SignedHeader, totals: BlockTotals) -> models::Block {
     models::Block {
-        header: (&*block.header).into(),
-        transaction_count: block.entries.len() as u64,
-        charged_us: block
-            .entries
-            .iter()
-            .map(|entry| entry.receipt.charged_us())
-            .sum(),
-        transactions,
+        header: header.into(),
+        transaction_count: totals.transaction_count,
+        charged_us: totals.charged_us,
+        transactions: None,
     }
 }
 

@@ -1,5 +1,6 @@
 //! An API server whose blocks the test produces.
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -53,9 +54,13 @@ impl CpuClock for PreemptedClock {
     }
 }
 
-/// Returns the defaults, except that the time between a test's blocks does not make the node stale.
+/// Returns the defaults, except that the time between a test's blocks does not make the node stale,
+/// and that the thread counts do not depend on the machine.
 pub fn create_config() -> ApiConfig {
     ApiConfig {
+        io_threads: NonZeroUsize::new(4),
+        read_threads: Some(2),
+        simulation_threads: Some(1),
         max_age_ms: u64::MAX,
         ..ApiConfig::default()
     }

@@ -14,6 +14,7 @@ mod archiving;
 mod backfill;
 mod base;
 mod block_index;
+mod block_reader;
 mod catalog;
 mod detached;
 mod error;
@@ -32,6 +33,7 @@ mod retention;
 mod search;
 mod segment;
 mod tags;
+mod totals;
 mod verified_indexes;
 
 use std::collections::BTreeSet;
@@ -50,12 +52,14 @@ use self::catalog::Catalog;
 use self::error::HistoryError;
 use self::lineage_file::StoredLineages;
 use self::log::SegmentLog;
+use self::pack::PackWriter;
 use self::packing::PackCache;
 pub use self::read::StoredTransaction;
 pub use self::search::{HistoryCursor, HistoryFilter, HistoryPage, InvalidCursor};
 use self::segment::Segment;
 use self::tags::LogTags;
 pub use self::tags::TopicSource;
+pub use self::totals::BlockTotals;
 use crate::file_system::FileSystem;
 
 /// The disk limits of a [`HistoryStore`].
@@ -94,8 +98,8 @@ type ReadsArchive = bool;
 struct Shared {
     file_system: Arc<dyn FileSystem>,
     config: HistoryConfig,
-    /// Held from choosing the name of a new pack until its commit.
-    packing: Mutex<()>,
+    /// The next pack with the blocks that it has so far. The commit of any pack holds this lock.
+    packing: Mutex<Option<PackWriter>>,
     /// Serializes the operations that replace the base or write index files.
     maintenance: Mutex<()>,
     writer: Mutex<Writer>,

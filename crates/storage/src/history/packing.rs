@@ -9,11 +9,14 @@ use meterchain_types::LocalFault;
 use parking_lot::Mutex;
 
 use super::error::{HistoryError, Result};
-use super::pack::{Pack, write_pack};
+use super::pack::{Pack, PackWriter};
 use super::pack_range::get_pack_name;
-use super::record::{RecordFile, TEMPORARY_SUFFIX};
+use super::read::read_final_bytes;
+use super::record::RecordFile;
 use super::{HistoryStore, TopicSource};
 
+/// The next pack while it is written. Recovery removes a file with this suffix.
+const DRAFT_NAME: &str = "next-pack.tmp";
 /// More than the packs of one transaction lifetime, which status requests search.
 const CACHED_PACK_COUNT: usize = 8;
 /// How many more packs' blocks the log may hold while packing is deferred.
@@ -59,97 +62,140 @@ impl HistoryStore {
         (self.0.is_packing_deferred).store(is_deferred, Ordering::Relaxed);
     }
 
-    /// Compresses the oldest range of final blocks that has no pack, and returns whether there was
-    /// one. [`Self::maintain`] then removes their log. Call it from one background thread; a failure
-    /// leaves the history as it was.
+    /// Compresses the oldest complete range of final blocks that has no pack, and returns whether there
+    /// was one. [`Self::maintain`] then removes their log. A failure leaves the history as it was.
     ///
     /// The pack gets no index of tags until [`Self::index_pack_tags`] adds it.
     pub fn pack_blocks(&self) -> std::result::Result<bool, LocalFault> {
-        self.pack_next_range(None)
+        Ok(self.extend_next_pack(None)?)
     }
 
-    /// Like [`Self::pack_blocks`], with an index of tags. It waits until `source` knows the blocks.
+    /// Like [`Self::pack_blocks`], with an index of tags. It also compresses the blocks of an incomplete
+    /// range that `source` knows, so that the work is spread evenly and searches find their tags.
     pub fn pack_blocks_with_tags(
         &self,
         source: &dyn TopicSource,
     ) -> std::result::Result<bool, LocalFault> {
-        self.pack_next_range(Some(source))
+        Ok(self.extend_next_pack(Some(source))?)
     }
 
-    fn pack_next_range(
-        &self,
-        source: Option<&dyn TopicSource>,
-    ) -> std::result::Result<bool, LocalFault> {
-        let (file_system, config) = (&*self.0.file_system, &self.0.config);
-        let _packing = self.0.packing.lock();
-        let catalog = self.get_catalog();
-        let start_height = catalog.packs.heights.end;
+    fn extend_next_pack(&self, source: Option<&dyn TopicSource>) -> Result<bool> {
+        let mut draft = self.0.packing.lock();
+        let packed_heights = self.get_catalog().packs.heights.clone();
+        let start_height = packed_heights.end;
         // A backfill leaves an incomplete last pack, which this one replaces.
         let mut heights = self.get_pack_heights(start_height);
-        heights.start = heights.start.max(catalog.packs.heights.start);
+        heights.start = heights.start.max(packed_heights.start);
+        // A failure or a panic drops the writer, so the next call starts again.
+        let writer = (draft.take()).filter(|writer| {
+            writer.heights.start == heights.start && writer.has_tags() == source.is_some()
+        });
+        let result = self
+            .write_draft(writer, heights.clone(), source)
+            .and_then(|writer| {
+                match writer {
+                    Some(writer) if writer.heights.end == heights.end => {
+                        return self.commit_draft(writer, start_height).map(|()| true);
+                    }
+                    writer => *draft = writer,
+                }
+                Ok(false)
+            });
+        if result.is_err() {
+            self.0.file_system.remove_file(DRAFT_NAME).ok();
+        }
+        match result {
+            // Pruning or a snapshot has removed those blocks meanwhile.
+            Err(_) if self.get_catalog().packs.heights.end != start_height => Ok(true),
+            result => result,
+        }
+    }
+
+    /// Adds the blocks that are due to `writer`, and creates it for the first one.
+    fn write_draft(
+        &self,
+        mut writer: Option<PackWriter>,
+        heights: Range<u64>,
+        source: Option<&dyn TopicSource>,
+    ) -> Result<Option<PackWriter>> {
+        let config = &self.0.config;
         let deferred_block_count = match self.0.is_packing_deferred.load(Ordering::Relaxed) {
             true => MAX_DEFERRED_PACK_COUNT * config.pack_block_count,
             false => 0,
         };
-        if heights.end + deferred_block_count > catalog.get_heights().end
-            || source.is_some_and(|source| source.get_height() < heights.end - 1)
-        {
-            return Ok(false);
+        let end_height = (self.get_catalog().get_heights().end)
+            .saturating_sub(deferred_block_count)
+            .min(source.map_or(u64::MAX, |source| source.get_height().saturating_add(1)))
+            .min(heights.end);
+        if source.is_none() && end_height < heights.end {
+            return Ok(None);
         }
-        let name = get_pack_name(self.get_pack_heights(start_height).start);
-        if catalog.packs.heights.is_empty() {
-            // A pack without the file `packs` then always means that the file was lost.
-            let _maintenance = self.0.maintenance.lock();
-            self.get_catalog().packs.store(file_system)?;
-        }
-        let replaced_bytes = match heights.start < start_height {
-            true => RecordFile::open(file_system, &name)?.get_length()?,
-            false => 0,
-        };
-        let read_block = |height| {
+        let next_height = writer
+            .as_ref()
+            .map_or(heights.start, |writer| writer.heights.end);
+        for height in next_height..end_height {
             // The block log needs the reserve more than a pack does.
             self.check_free_space(
-                config
-                    .min_free_bytes
-                    .saturating_add(config.min_free_bytes / 2),
+                (config.min_free_bytes).saturating_add(config.min_free_bytes / 2),
             )?;
-            if height < start_height {
-                let block = self.read_pack(height, |pack| pack.read_block(height))?;
-                return block.ok_or(HistoryError::HeightUnavailable { height });
-            }
-            let block = self.read_logged_block(height).inspect_err(|error| {
+            let bytes = (self.read_from_log(height, read_final_bytes)).inspect_err(|error| {
                 if error.is_corruption() {
                     self.0.log_corruption.get_or_init(|| error.to_string());
                 }
             });
-            block?.ok_or(HistoryError::HeightUnavailable { height })
-        };
-        let result = RecordFile::create_atomically(file_system, &name, |file| {
-            write_pack(file, heights.clone(), read_block, source)
-        });
-        if result.is_err() {
-            (file_system.remove_file(&format!("{name}{TEMPORARY_SUFFIX}"))).ok();
+            let bytes = match bytes? {
+                None => self.read_pack(height, |pack| pack.read_encoded_block(height))?,
+                bytes => bytes,
+            };
+            let bytes = bytes.ok_or(HistoryError::HeightUnavailable { height })?;
+            let writer = match &mut writer {
+                Some(writer) => writer,
+                None => {
+                    let file = RecordFile::create_temporary(&*self.0.file_system, DRAFT_NAME)?;
+                    writer.insert(PackWriter::new(file, height, source.is_some())?)
+                }
+            };
+            let tags = writer.add_block(&bytes, source)?;
+            if source.is_some() {
+                self.0.log_tags.insert_block(height, tags);
+            }
         }
+        Ok(writer)
+    }
+
+    /// Lists the pack of `writer`, if the packs still end at `end_height`.
+    fn commit_draft(&self, writer: PackWriter, end_height: u64) -> Result<()> {
+        let (file_system, file) = (&*self.0.file_system, writer.file.clone());
+        let (header, byte_count) = writer.finish()?;
+        file.sync()?;
 
         let _maintenance = self.0.maintenance.lock();
         let mut packs = self.get_catalog().packs.clone();
-        if packs.heights.end != start_height {
-            // Pruning or a snapshot has removed those blocks meanwhile.
-            self.remove_file(&name)?;
-            return Ok(true);
+        if packs.heights.end != end_height {
+            return self.remove_file(DRAFT_NAME);
         }
-        let (header, byte_count) = result?;
         if packs.heights.is_empty() {
+            // A pack without the file `packs` then always means that the file was lost.
+            packs.store(file_system)?;
             packs.first_slot = header.first_slot;
         }
-        packs.heights.end = heights.end;
-        packs.byte_count = (packs.byte_count + byte_count).saturating_sub(replaced_bytes);
-        if replaced_bytes > 0 {
+        let name = get_pack_name(self.get_pack_heights(header.heights.start).start);
+        if header.heights.start < end_height {
+            let replaced_bytes = RecordFile::open(file_system, &name)?.get_length()?;
+            packs.byte_count = packs.byte_count.saturating_sub(replaced_bytes);
+        }
+        (file_system.rename_file(DRAFT_NAME, &name))
+            .and_then(|()| file_system.sync_directory())
+            .map_err(HistoryError::wrap_io("rename", DRAFT_NAME))?;
+        if header.heights.start < end_height {
             self.0.local_packs.clear();
         }
+        packs.heights.end = header.heights.end;
+        packs.byte_count += byte_count;
         packs.store(file_system)?;
         Arc::make_mut(&mut self.0.catalog.lock()).packs = packs;
-        Ok(true)
+        self.0.log_tags.remove_blocks_below(header.heights.end);
+        Ok(())
     }
 
     /// Returns the range of heights of a complete pack that holds `height`.

@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use bytes::Bytes;
 use meterchain_types::{
     Block, BlockEntry, BlockHeader, Certificate, FinalBlock, Hash, LocalFault, MAX_LIFETIME_SLOTS,
-    SEED_HISTORY_LENGTH, SignedHeader, TransactionId, encode,
+    SEED_HISTORY_LENGTH, SignedHeader, TransactionId,
 };
 
 use super::HistoryStore;
@@ -51,7 +51,7 @@ impl HistoryStore {
     /// not decoded.
     pub fn read_encoded_block(&self, height: u64) -> Result<Option<Bytes>, LocalFault> {
         let bytes = match self.read_from_log(height, read_final_bytes)? {
-            None => self.read_pack(height, |pack| Ok(encode(&pack.read_block(height)?)))?,
+            None => self.read_pack(height, |pack| pack.read_encoded_block(height))?,
             bytes => bytes,
         };
         Ok(bytes.map(Bytes::from))
@@ -285,7 +285,7 @@ impl HistoryStore {
         Ok(None)
     }
 
-    fn read_from_log<T>(
+    pub(super) fn read_from_log<T>(
         &self,
         height: u64,
         read: impl FnOnce(&RecordFile, &BlockRow) -> error::Result<T>,
@@ -308,10 +308,7 @@ pub(super) fn read_final_bytes(log: &RecordFile, row: &BlockRow) -> error::Resul
     Ok(bytes)
 }
 
-pub(super) fn read_transaction(
-    segment: &Segment,
-    posting: &Posting,
-) -> error::Result<StoredTransaction> {
+fn read_transaction(segment: &Segment, posting: &Posting) -> error::Result<StoredTransaction> {
     let height = segment.get_heights().start + u64::from(posting.block_index);
     let row = segment
         .read_rows(height..height + 1)?

@@ -16,6 +16,9 @@ const PAGE_BYTES: usize = 4096;
 const CHECKSUM_BYTES: usize = 4;
 const HEADER_BYTES: usize = 9;
 
+/// The most that a background writer leaves unsynced, so that no sync of the block log waits long.
+pub(super) const SYNC_STEP_BYTES: usize = 1 << 20;
+
 /// Suffix of a file that is still being written. Recovery removes such files.
 pub(super) const TEMPORARY_SUFFIX: &str = ".tmp";
 
@@ -144,8 +147,7 @@ impl RecordFile {
         const STEP_BYTES: u64 = 1 << 20;
         for offset in range.clone().step_by(STEP_BYTES as usize) {
             let bytes = self.read_bytes(offset, STEP_BYTES.min(range.end - offset) as usize)?;
-            (self.file.write_at(offset, &bytes))
-                .map_err(HistoryError::wrap_io("write", &self.name))?;
+            self.write_bytes(offset, &bytes)?;
         }
         Ok(())
     }
@@ -191,6 +193,17 @@ impl RecordFile {
         kind: RecordKind,
         payload: &[u8],
     ) -> Result<RecordLocation> {
+        self.write_record_in_steps(offset, kind, payload, usize::MAX)
+    }
+
+    /// Writes one record at `offset`, with a sync between steps of `step_bytes` and none after the last.
+    pub fn write_record_in_steps(
+        &self,
+        offset: u64,
+        kind: RecordKind,
+        payload: &[u8],
+        step_bytes: usize,
+    ) -> Result<RecordLocation> {
         let payload_length =
             u32::try_from(payload.len()).map_err(|_| HistoryError::RecordTooLarge {
                 byte_count: payload.len(),
@@ -208,15 +221,20 @@ impl RecordFile {
             prefix.extend(crc32fast::hash(page).to_le_bytes());
         }
         // A small record takes one write, so overwriting a segment header is atomic.
-        let result = if payload.len() <= PAGE_BYTES {
+        if payload.len() <= PAGE_BYTES {
             prefix.extend(payload);
-            self.file.write_at(offset, &prefix)
-        } else {
-            self.file
-                .write_at(offset, &prefix)
-                .and_then(|()| self.file.write_at(location.get_payload_offset(), payload))
-        };
-        result.map_err(HistoryError::wrap_io("write", &self.name))?;
+            return self.write_bytes(offset, &prefix).map(|()| location);
+        }
+        self.write_bytes(offset, &prefix)?;
+        for (index, step) in payload.chunks(step_bytes).enumerate() {
+            if index > 0 {
+                self.sync()?;
+            }
+            self.write_bytes(
+                location.get_payload_offset() + (index * step_bytes) as u64,
+                step,
+            )?;
+        }
         Ok(location)
     }
 
@@ -302,6 +320,10 @@ impl RecordFile {
     /// Decodes `bytes`, which were read from the record at `offset`.
     pub fn decode_value<T: BorshDeserialize>(&self, offset: u64, bytes: &[u8]) -> Result<T> {
         borsh::from_slice(bytes).map_err(|error| self.report_corruption(offset, error))
+    }
+
+    fn write_bytes(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        (self.file.write_at(offset, bytes)).map_err(HistoryError::wrap_io("write", &self.name))
     }
 
     fn read_bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>> {

@@ -11,7 +11,7 @@ use super::HistoryStore;
 use super::catalog::{Catalog, HistoryStart};
 use super::error::{HistoryError, Result};
 use super::pack::{Pack, PackIndex};
-use super::read::{StoredTransaction, read_transaction};
+use super::read::StoredTransaction;
 use super::tags::{TopicSource, get_sponsor_tag};
 use super::verified_indexes::IndexSearch;
 
@@ -166,6 +166,8 @@ struct Scan<'a> {
     /// Every match is found under this sender or under this tag.
     sender: Option<Name>,
     tag: Option<Vec<u8>>,
+    /// The topic as a name. See [`Pack::has_sender_topics`].
+    topic_sender: Option<Name>,
     limit: usize,
     /// Everything from here on has been searched.
     cursor: HistoryCursor,
@@ -230,28 +232,32 @@ impl Scan<'_> {
         let by_sender = self.sender.map(|sender| segment.find_by_sender(&sender));
         let by_sender = by_sender.transpose()?.unwrap_or_default();
         let rows = segment.read_rows(first_height..last_height + 1)?;
+        let log = segment.open_log()?;
         self.cost += READ_COST;
         for (index, row) in rows.iter().enumerate().rev() {
             let (height, slot) = (first_height + index as u64, row.slot);
             let block_index = (height - segment_height) as u32;
             let find_start =
                 |index| by_sender.partition_point(|posting| posting.block_index < index);
-            let mut postings =
-                by_sender[find_start(block_index)..find_start(block_index + 1)].to_vec();
+            let postings = &by_sender[find_start(block_index)..find_start(block_index + 1)];
+            let mut ranges = Vec::from_iter(postings.iter().map(|posting| posting.range.clone()));
             let mut cost = 0;
             if let Some(tag) = &self.tag {
-                let (tagged, entry_count) =
-                    history.find_logged_tags(catalog, self.source, height, tag)?;
-                postings.extend(tagged);
-                postings.sort_by_key(|posting| posting.range.start);
+                let (tags, entry_count) = history.load_logged_tags(catalog, self.source, height)?;
+                ranges.extend(tags.find_entries(tag));
+                ranges.sort_by_key(|range| range.start);
                 cost = 1 + entry_count;
             }
-            for mut posting in postings.into_iter().rev() {
-                let offset = posting.range.start;
-                posting.block_index = block_index;
+            for range in ranges.into_iter().rev() {
+                let offset = range.start;
                 if (HistoryCursor { height, offset }) < self.cursor && slot < self.filter.slots.end
                 {
-                    let stored = read_transaction(segment, &posting)?;
+                    let entry = log.read_value(row.block, range)?;
+                    let stored = StoredTransaction {
+                        height,
+                        slot,
+                        entry,
+                    };
                     if self.visit_entry(offset, stored, READ_COST)?.is_break() {
                         return Ok(Break(()));
                     }
@@ -272,7 +278,11 @@ impl Scan<'_> {
         };
         let (ordinals, entry_cost) = match tagged {
             Some(mut ordinals) => {
-                if let Some(sender) = self.sender {
+                let topic_sender = match self.topic_sender {
+                    Some(name) if !pack.has_sender_topics()? => Some(name),
+                    _ => None,
+                };
+                if let Some(sender) = self.sender.or(topic_sender) {
                     let by_sender = indexes.find_ordinals(PackIndex::Senders, sender.as_bytes())?;
                     ordinals.extend(by_sender.into_iter().flatten());
                 }
@@ -308,7 +318,7 @@ impl HistoryStore {
         limit: usize,
     ) -> std::result::Result<HistoryPage, LocalFault> {
         let (sender, tag) = match &filter.topic {
-            Some(topic) => (topic.parse().ok(), Some(topic.as_bytes().to_vec())),
+            Some(topic) => (None, Some(topic.as_bytes().to_vec())),
             None => (filter.sender, filter.sponsor.as_ref().map(get_sponsor_tag)),
         };
         let end_height = self.get_catalog().get_heights().end;
@@ -319,6 +329,7 @@ impl HistoryStore {
             source,
             sender,
             tag,
+            topic_sender: filter.topic.as_ref().and_then(|topic| topic.parse().ok()),
             limit,
             cursor: cursor.map_or(end, |cursor| cursor.min(end)),
             transactions: Vec::new(),

@@ -1,25 +1,28 @@
 //! Tags: the sponsor and the topics by which a transaction is found, besides its id and its sender.
 //!
 //! Topics depend on the contracts' ABIs, so tags are indexed apart from the path that stores blocks:
-//! in a pack when it is written, and in the log when a search first needs them.
+//! by the packer, or by a search that meets a block before the packer does.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use meterchain_types::{BlockEntry, Event, LocalFault, Name, get_encoded_length};
+use meterchain_types::{Event, LocalFault, Name, Receipt, Transaction};
 use parking_lot::Mutex;
 
 use super::HistoryStore;
-use super::block_index::{Posting, compute_key};
+use super::block_index::compute_key;
+use super::block_reader::BlockReader;
 use super::error::{HistoryError, Result};
 use super::pack::append_tags;
+use super::totals::BlockTotals;
 
 /// Above the blocks that have no pack while the packer keeps up.
 const MAX_CACHED_BLOCK_COUNT: usize = 512;
 
 /// Knows the topics of the events up to some height.
-pub trait TopicSource {
+pub trait TopicSource: Sync {
     /// Returns the height of the last block whose events it knows.
     fn get_height(&self) -> u64;
     /// Returns the topics of `event` by the ABI that its contract had in `slot`.
@@ -33,19 +36,18 @@ pub(super) fn get_sponsor_tag(sponsor: &Name) -> Vec<u8> {
     [&[0xff], sponsor.as_bytes()].concat()
 }
 
-/// Returns the distinct index keys of the tags of `entry`. A topic that equals the sender has none,
-/// because the index of senders finds it.
+/// Returns the distinct index keys of the tags of an entry, without `omitted_topic`.
 pub(super) fn list_tag_keys(
     source: &dyn TopicSource,
     slot: u64,
-    entry: &BlockEntry,
+    (transaction, receipt): (&Transaction, &Receipt),
+    omitted_topic: Option<&str>,
 ) -> Result<Vec<u32>> {
-    let transaction = &entry.transaction;
     let sponsor_tag = transaction.options.sponsor.as_ref().map(get_sponsor_tag);
     let mut keys = Vec::from_iter(sponsor_tag.as_deref().map(compute_key));
-    for event in &entry.receipt.events {
+    for event in &receipt.events {
         let topics = (source.list_topics(slot, event)).map_err(HistoryError::Topics)?;
-        let others = (topics.iter()).filter(|topic| *topic != transaction.sender.as_str());
+        let others = (topics.iter()).filter(|topic| Some(topic.as_str()) != omitted_topic);
         keys.extend(others.map(|topic| compute_key(topic.as_bytes())));
     }
     keys.sort_unstable();
@@ -53,62 +55,81 @@ pub(super) fn list_tag_keys(
     Ok(keys)
 }
 
-/// The tags of blocks in the log, by height. Each block's postings are sorted by key.
+/// The tags and the totals of one block in the log.
 #[derive(Default)]
-pub(super) struct LogTags(Mutex<BTreeMap<u64, Arc<Vec<Posting>>>>);
+pub(super) struct BlockTags {
+    /// Each index key with the bytes of its entry within the encoded block.
+    postings: Vec<(u32, Range<u32>)>,
+    pub totals: BlockTotals,
+}
+
+impl BlockTags {
+    pub fn add_postings(&mut self, keys: &[u32], range: &Range<u32>) {
+        (self.postings).extend(keys.iter().map(|key| (*key, range.clone())));
+    }
+
+    /// Returns the entries that may have `tag`, in block order.
+    pub fn find_entries(&self, tag: &[u8]) -> impl Iterator<Item = Range<u32>> {
+        let key = compute_key(tag);
+        self.postings[self.postings.partition_point(|posting| posting.0 < key)..]
+            .iter()
+            .take_while(move |posting| posting.0 == key)
+            .map(|posting| posting.1.clone())
+    }
+}
+
+/// The tags of blocks in the log, by height.
+#[derive(Default)]
+pub(super) struct LogTags(Mutex<BTreeMap<u64, Arc<BlockTags>>>);
 
 impl LogTags {
     pub fn clear(&self) {
         self.0.lock().clear();
     }
+
+    pub fn get_block(&self, height: u64) -> Option<Arc<BlockTags>> {
+        self.0.lock().get(&height).cloned()
+    }
+
+    pub fn insert_block(&self, height: u64, mut tags: BlockTags) -> Arc<BlockTags> {
+        (tags.postings).sort_unstable_by_key(|(key, range)| (*key, range.start));
+        tags.postings.shrink_to_fit();
+        let (tags, mut blocks) = (Arc::new(tags), self.0.lock());
+        blocks.insert(height, tags.clone());
+        if blocks.len() > MAX_CACHED_BLOCK_COUNT {
+            blocks.pop_first();
+        }
+        tags
+    }
+
+    pub fn remove_blocks_below(&self, end_height: u64) {
+        self.0.lock().retain(|height, _| *height >= end_height);
+    }
 }
 
 impl HistoryStore {
-    /// Returns the postings of the logged block at `height` that may have `tag`, without a
-    /// `block_index`, and the number of entries that were decoded for that.
-    pub(super) fn find_logged_tags(
+    /// Returns the tags of the logged block at `height`, and the number of entries that were decoded for that.
+    pub(super) fn load_logged_tags(
         &self,
         catalog: &super::Catalog,
         source: &dyn TopicSource,
         height: u64,
-        tag: &[u8],
-    ) -> Result<(Vec<Posting>, usize)> {
-        let (cached, mut entry_count) = (self.0.log_tags.0.lock().get(&height).cloned(), 0);
-        let postings = match cached {
-            Some(postings) => postings,
-            None => {
-                let (log, row) = (catalog.locate_block(height)?)
-                    .ok_or(HistoryError::HeightUnavailable { height })?;
-                let range = row.header_length..row.block.payload_length;
-                let entries: Vec<BlockEntry> = log.read_value(row.block, range)?;
-                let mut postings = Vec::new();
-                let mut offset = row.header_length + size_of::<u32>() as u32;
-                for entry in &entries {
-                    let range = offset..offset + get_encoded_length(entry) as u32;
-                    offset = range.end;
-                    let keys = list_tag_keys(source, row.slot, entry)?;
-                    postings.extend(keys.into_iter().map(|key| Posting {
-                        key,
-                        block_index: 0,
-                        range: range.clone(),
-                    }));
-                }
-                postings.sort_by_key(|posting| posting.key);
-                entry_count = entries.len();
-                let (postings, mut cache) = (Arc::new(postings), self.0.log_tags.0.lock());
-                cache.retain(|height, _| !catalog.packs.heights.contains(height));
-                cache.insert(height, postings.clone());
-                if cache.len() > MAX_CACHED_BLOCK_COUNT {
-                    cache.pop_first();
-                }
-                postings
-            }
-        };
-        let key = compute_key(tag);
-        let matches = postings[postings.partition_point(|posting| posting.key < key)..]
-            .iter()
-            .take_while(|posting| posting.key == key);
-        Ok((matches.cloned().collect(), entry_count))
+    ) -> Result<(Arc<BlockTags>, usize)> {
+        if let Some(tags) = self.0.log_tags.get_block(height) {
+            return Ok((tags, 0));
+        }
+        let (log, row) =
+            (catalog.locate_block(height)?).ok_or(HistoryError::HeightUnavailable { height })?;
+        let (bytes, mut tags) = (log.read_payload(row.block)?, BlockTags::default());
+        let report_corruption = |error| log.report_corruption(row.block.offset, error);
+        let mut reader = BlockReader::new(&bytes).map_err(report_corruption)?;
+        while let Some(entry) = reader.read_entry().map_err(report_corruption)? {
+            let keys = list_tag_keys(source, row.slot, (&entry.body, &entry.receipt), None)?;
+            tags.add_postings(&keys, &entry.range);
+            tags.totals.add_receipt(&entry.receipt);
+        }
+        let entry_count = tags.totals.transaction_count as usize;
+        Ok((self.0.log_tags.insert_block(height, tags), entry_count))
     }
 
     /// Visits the next local pack, from the newest to the oldest, and adds the index of tags if an

@@ -11,8 +11,8 @@ use super::openapi::Binary;
 use crate::error::ApiResult;
 use crate::http::extract::{PageLimit, Path, Query};
 use crate::http::request_scope::RequestScope;
-use crate::payload::{OCTET_STREAM, Payload};
-use crate::queries::receipts::{FinalEntry, ReceiptDecoder, describe_block};
+use crate::payload::{JSON, OCTET_STREAM, Payload, append_json};
+use crate::queries::receipts::{FinalEntry, ReceiptDecoder, summarize_block};
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -34,22 +34,56 @@ pub async fn get_block(
     Path(height): Path<u64>,
     Query(options): Query<BlockOptions>,
 ) -> ApiResult<Response> {
-    let read = move |RequestScope { context, head, .. }: &RequestScope| {
-        let (block, detail) = (
-            &context.source.load_block(head, height)?.block,
-            options.receipts.unwrap_or_default(),
-        );
-        let mut decoder = ReceiptDecoder::new(&context.source.abis, &head.chain_state);
-        let receipts = (block.entries.iter()).filter_map(|entry| {
-            decoder.select_block_receipt(FinalEntry::new(block, entry), detail)
-        });
-        Ok(Payload::from_json(&describe_block(
-            block,
-            (detail != ReceiptDetail::None).then(|| receipts.collect()),
-        )))
+    let read = move |scope: &RequestScope| match options.receipts.unwrap_or_default() {
+        ReceiptDetail::None => read_summary(scope, height),
+        detail => read_receipts(scope, height, detail),
     };
     let reads_archive = scope.context.source.is_archived(height);
     scope.read_stored_payload(reads_archive, read).await
+}
+
+fn read_summary(
+    RequestScope { context, head, .. }: &RequestScope,
+    height: u64,
+) -> ApiResult<Payload> {
+    context
+        .source
+        .read_at_height(head, height, |history, height| {
+            if let Some(block) = context.source.get_cached_block(height) {
+                return Ok(Some(Payload::new(
+                    JSON,
+                    block.get_summary_text().to_vec().into(),
+                )));
+            }
+            let stored = history
+                .read_header(height)?
+                .zip(history.read_block_totals(height)?);
+            Ok(
+                stored
+                    .map(|(header, totals)| Payload::from_json(&summarize_block(&header, totals))),
+            )
+        })
+}
+
+/// Encodes one receipt at a time, so that a large block is never in memory as models.
+fn read_receipts(
+    RequestScope { context, head, .. }: &RequestScope,
+    height: u64,
+    detail: ReceiptDetail,
+) -> ApiResult<Payload> {
+    let indexed = context.source.load_block(head, height)?;
+    let mut decoder = ReceiptDecoder::new(&context.source.abis, &head.chain_state);
+    let mut text = indexed.get_summary_text().to_vec();
+    text.pop();
+    text.extend(br#","transactions":["#);
+    for (index, entry) in indexed.block.entries.iter().enumerate() {
+        text.extend((index > 0).then_some(b','));
+        let entry = FinalEntry::new(&indexed.block, entry);
+        append_json(&mut text, &decoder.select_block_receipt(entry, detail));
+    }
+    text.extend(b"]}");
+    text.shrink_to_fit();
+    Ok(Payload::new(JSON, text.into()))
 }
 
 /// The canonical encoding of a final block and its certificate

@@ -3,6 +3,7 @@
 //! Values that other data determines are masked to zeros first. Every step is reversible for any
 //! entry, valid or not.
 
+use std::cell::{LazyCell, RefCell};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,10 +12,20 @@ use meterchain_types::{
     Authorization, BlockEntry, Hash, Input, Name, PublicKey, Receipt, Signature, SignedTransaction,
     Transaction, TransactionId, Version, encode, encode_into, get_block_time_us,
 };
+use zstd::bulk::{Compressor, Decompressor};
+
+use crate::history::block_reader::PlainEntry;
 
 const COMPRESSION_LEVEL: i32 = 3;
 const INTEGER_COLUMN_COUNT: usize = 8;
 const KEY_COLUMN: usize = INTEGER_COLUMN_COUNT - 1;
+
+thread_local! {
+    // Creating a context takes as long as using it for a chunk.
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        Compressor::new(COMPRESSION_LEVEL).expect("Zstandard has this level").into();
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 /// The values of a block that predict parts of its entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,10 +38,11 @@ impl Predictor {
     /// Masks `inputs` if `shift_time` subtracts, and restores them if it adds.
     fn mask_inputs(
         self,
-        id: &TransactionId,
+        get_id: impl FnOnce() -> TransactionId,
         inputs: &mut [Input],
         shift_time: fn(u64, u64) -> u64,
     ) {
+        let id = LazyCell::new(get_id);
         let (mut draw_index, mut draw) = (0, Vec::new());
         for input in inputs {
             match input {
@@ -40,7 +52,7 @@ impl Predictor {
                 Input::Cpu(_) => {}
                 Input::Random(bytes) => {
                     draw.resize(bytes.len(), 0);
-                    derive_draw(&self.seed, id, draw_index, &mut draw);
+                    derive_draw(&self.seed, &id, draw_index, &mut draw);
                     (bytes.iter_mut().zip(&draw)).for_each(|(byte, mask)| *byte ^= mask);
                     draw_index += 1;
                 }
@@ -60,21 +72,16 @@ pub struct MaskedEntry {
 }
 
 impl MaskedEntry {
+    /// Takes the id of `entry`, and its signatures with the indexes of their keys.
     pub fn new(
-        BlockEntry {
-            transaction,
-            receipt,
-        }: &BlockEntry,
-        offset: u32,
+        entry: PlainEntry,
+        id: &TransactionId,
+        authorizations: Vec<(u32, Signature)>,
         predictor: Predictor,
-        mut get_key_index: impl FnMut(PublicKey) -> u32,
     ) -> Self {
-        let (mut body, mut receipt) = (transaction.body().clone(), Receipt::clone(receipt));
+        let (offset, mut body, mut receipt) = (entry.range.start, entry.body, entry.receipt);
         body.expiry_slot = body.expiry_slot.wrapping_sub(predictor.slot);
-        predictor.mask_inputs(&transaction.id(), &mut receipt.inputs, u64::wrapping_sub);
-        let authorizations = (transaction.authorizations().iter())
-            .map(|signed| (get_key_index(signed.public_key), signed.signature))
-            .collect();
+        predictor.mask_inputs(|| *id, &mut receipt.inputs, u64::wrapping_sub);
         Self {
             offset,
             body,
@@ -94,12 +101,10 @@ impl MaskedEntry {
         }
     }
 
-    pub fn restore_entry<E>(
+    fn restore_authorizations<E>(
         &self,
-        predictor: Predictor,
         get_key: impl Fn(u32) -> Result<PublicKey, E>,
-    ) -> Result<BlockEntry, E> {
-        let (body, mut receipt) = (self.restore_body(predictor), self.receipt.clone());
+    ) -> Result<Vec<Authorization>, E> {
         let authorizations = self.authorizations.iter().map(|(key_index, signature)| {
             Ok(Authorization {
                 scheme: Version,
@@ -107,8 +112,33 @@ impl MaskedEntry {
                 signature: *signature,
             })
         });
-        let transaction = SignedTransaction::new(body, authorizations.collect::<Result<_, E>>()?);
-        predictor.mask_inputs(&transaction.id(), &mut receipt.inputs, u64::wrapping_add);
+        authorizations.collect()
+    }
+
+    /// Appends the encoding of what [`Self::restore_entry`] returns, without most of its hashes.
+    pub fn encode_entry<E>(
+        &self,
+        predictor: Predictor,
+        get_key: impl Fn(u32) -> Result<PublicKey, E>,
+        output: &mut Vec<u8>,
+    ) -> Result<(), E> {
+        let (body, mut receipt) = (self.restore_body(predictor), self.receipt.clone());
+        predictor.mask_inputs(|| body.compute_id(), &mut receipt.inputs, u64::wrapping_add);
+        encode_into(
+            &(body, self.restore_authorizations(get_key)?, receipt),
+            output,
+        );
+        Ok(())
+    }
+
+    pub fn restore_entry<E>(
+        &self,
+        predictor: Predictor,
+        get_key: impl Fn(u32) -> Result<PublicKey, E>,
+    ) -> Result<BlockEntry, E> {
+        let (body, mut receipt) = (self.restore_body(predictor), self.receipt.clone());
+        let transaction = SignedTransaction::new(body, self.restore_authorizations(get_key)?);
+        predictor.mask_inputs(|| transaction.id(), &mut receipt.inputs, u64::wrapping_add);
         Ok(BlockEntry {
             transaction,
             receipt: receipt.into(),
@@ -137,10 +167,7 @@ fn list_readings(receipt: &mut Receipt) -> impl Iterator<Item = &mut u64> {
     })
 }
 
-pub fn encode_chunk(
-    entries: &[MaskedEntry],
-    compressor: &mut zstd::bulk::Compressor,
-) -> io::Result<Vec<u8>> {
+pub fn encode_chunk(entries: &[MaskedEntry]) -> io::Result<Vec<u8>> {
     use std::mem::{replace, take};
 
     let (mut templates, mut senders) = (Vec::new(), Vec::new());
@@ -173,33 +200,31 @@ pub fn encode_chunk(
         let signature_count = entry.authorizations.len() as u32;
         encode_into(&(body, signature_count, receipt), &mut templates);
     }
+    let compress = |bytes: &[u8]| COMPRESSOR.with_borrow_mut(|context| context.compress(bytes));
     let mut integers: [Vec<u8>; INTEGER_COLUMN_COUNT] = Default::default();
     for (frame, column) in integers.iter_mut().zip(&columns) {
-        *frame = compressor.compress(&split_byte_planes(column))?;
+        *frame = compress(&split_byte_planes(column))?;
     }
     Ok(encode(&EncodedChunk {
         entry_count: entries.len() as u32,
-        templates: compressor.compress(&templates)?,
-        senders: compressor.compress(&senders)?,
-        readings: compressor.compress(&split_byte_planes(&readings))?,
+        templates: compress(&templates)?,
+        senders: compress(&senders)?,
+        readings: compress(&split_byte_planes(&readings))?,
         integers,
         signatures,
     }))
 }
 
-pub fn create_compressor() -> io::Result<zstd::bulk::Compressor<'static>> {
-    zstd::bulk::Compressor::new(COMPRESSION_LEVEL)
-}
-
-pub fn decode_chunk(bytes: &[u8]) -> io::Result<Vec<MaskedEntry>> {
+/// Returns the chunk's first entries, up to `max_count`.
+pub fn decode_chunk(bytes: &[u8], max_count: u32) -> io::Result<Vec<MaskedEntry>> {
     let chunk: EncodedChunk = borsh::from_slice(bytes)?;
-    let mut decompressor = zstd::bulk::Decompressor::new()?;
-    let mut decompress = |frame: &[u8]| {
+    let decompress = |frame: &[u8]| {
         let length = zstd::zstd_safe::get_frame_content_size(frame)
             .ok()
             .flatten();
         let length = length.and_then(|length| u32::try_from(length).ok());
-        decompressor.decompress(frame, take_next(&mut length.into_iter())? as usize)
+        let length = take_next(&mut length.into_iter())? as usize;
+        DECOMPRESSOR.with_borrow_mut(|context| context.decompress(frame, length))
     };
     let (templates, senders) = (decompress(&chunk.templates)?, decompress(&chunk.senders)?);
     let (mut templates, mut senders) = (&templates[..], &senders[..]);
@@ -232,7 +257,9 @@ pub fn decode_chunk(bytes: &[u8]) -> io::Result<Vec<MaskedEntry>> {
             receipt,
         })
     };
-    (0..chunk.entry_count).map(decode_entry).collect()
+    (0..chunk.entry_count.min(max_count))
+        .map(decode_entry)
+        .collect()
 }
 
 fn take_next<T>(values: &mut impl Iterator<Item = T>) -> io::Result<T> {

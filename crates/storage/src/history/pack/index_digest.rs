@@ -2,11 +2,11 @@
 
 use meterchain_types::{Hash, encode};
 
-use super::writer::TagWriter;
 use super::{BUCKET_COUNT, Pack, get_bucket};
 use crate::history::TopicSource;
 use crate::history::block_index::compute_key;
 use crate::history::error::Result;
+use crate::history::tags::list_tag_keys;
 
 /// Each group of buckets has its own digest, so that a lookup reads only a part of an index.
 const GROUP_COUNT: u32 = 8;
@@ -69,8 +69,7 @@ impl Pack {
         &self,
         source: Option<&dyn TopicSource>,
     ) -> Result<Vec<(PackIndex, Vec<Posting>)>> {
-        let (mut by_id, mut by_sender) = (Vec::new(), Vec::new());
-        let mut tags = source.map(TagWriter::new);
+        let (mut by_id, mut by_sender, mut by_tag) = (Vec::new(), Vec::new(), Vec::new());
         for height in self.header.heights.clone() {
             let ordinals = self.locate_block(height)?.ordinals.clone();
             let block = self.read_block(height)?.block;
@@ -83,11 +82,17 @@ impl Pack {
             for (ordinal, entry) in ordinals.zip(block.entries.iter()) {
                 by_id.push((compute_key(&entry.transaction.id().0), ordinal));
                 by_sender.push((compute_key(entry.transaction.sender.as_bytes()), ordinal));
+                if let Some(source) = source {
+                    // See `has_sender_topics`.
+                    let (body, slot) = (entry.transaction.body(), block.header.slot);
+                    let sender = Some(body.sender.as_str());
+                    let keys = list_tag_keys(source, slot, (body, &entry.receipt), sender)?;
+                    by_tag.extend(keys.into_iter().map(|key| (key, ordinal)));
+                }
             }
-            (tags.iter_mut()).try_for_each(|tags| tags.add_block(&block))?;
         }
         let mut indexes = vec![(PackIndex::Ids, by_id), (PackIndex::Senders, by_sender)];
-        indexes.extend(tags.map(|tags| (PackIndex::Tags, tags.postings)));
+        indexes.extend(source.map(|_| (PackIndex::Tags, by_tag)));
         Ok(indexes)
     }
 

@@ -5,6 +5,8 @@
 
 mod chunk;
 mod index_digest;
+mod index_writer;
+mod threads;
 mod verification;
 mod writer;
 
@@ -14,17 +16,20 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterchain_types::{
     Block, BlockEntry, Certificate, FinalBlock, Hash, PublicKey, SignedHeader, TransactionId,
+    encode, encode_into,
 };
 use parking_lot::Mutex;
 
 use self::chunk::{MaskedEntry, Predictor, decode_chunk};
 pub(super) use self::index_digest::{IndexDigests, PackIndex};
+pub(super) use self::index_writer::append_tags;
 use self::verification::VerifiedContent;
-pub(super) use self::writer::{append_tags, write_pack};
+pub(super) use self::writer::{PackWriter, write_pack};
 use super::block_index::compute_key;
 use super::error::{HistoryError, Result};
 use super::read::StoredTransaction;
 use super::record::{RecordFile, RecordLocation};
+use super::totals::BlockTotals;
 
 const BUCKET_BITS: u32 = 10;
 const BUCKET_COUNT: u32 = 1 << BUCKET_BITS;
@@ -70,6 +75,14 @@ struct PackedBlock {
     header: Range<u32>,
 }
 
+/// The two records that can follow [`PackHeader::headers`].
+struct TagRecords {
+    /// The index of tags, and the record of the charges.
+    locations: [RecordLocation; 2],
+    /// The sum of each block's charges. Release 0.4.0 and earlier ones wrote none.
+    block_charges_us: Vec<u64>,
+}
+
 /// The decoded entries from `first_ordinal` on.
 struct Chunk {
     first_ordinal: u32,
@@ -77,8 +90,9 @@ struct Chunk {
 }
 
 impl Chunk {
-    fn get_entry(&self, ordinal: u32) -> Option<&MaskedEntry> {
-        (self.entries).get(ordinal.checked_sub(self.first_ordinal)? as usize)
+    fn has_entry(&self, ordinal: u32) -> bool {
+        (ordinal.checked_sub(self.first_ordinal))
+            .is_some_and(|index| (index as usize) < self.entries.len())
     }
 }
 
@@ -88,8 +102,7 @@ pub(super) struct Pack {
     pub file: RecordFile,
     directory: OnceLock<Directory>,
     keys: OnceLock<Vec<u8>>,
-    /// The index of tags, and the empty record that ends it. Both follow [`PackHeader::headers`].
-    tags: OnceLock<Option<[RecordLocation; 2]>>,
+    tags: OnceLock<Option<TagRecords>>,
     last_chunk: Mutex<Option<Arc<Chunk>>>,
     /// See [`Self::enable_verification`].
     verified: Option<VerifiedContent>,
@@ -146,9 +159,11 @@ impl Pack {
         let (block, (header, certificate)) =
             (self.locate_block(height)?, self.read_header(height)?);
         self.prepare_scan()?;
-        let entries = (block.ordinals.clone())
-            .map(|ordinal| Ok(self.read_entry(block, ordinal)?.1))
-            .collect::<Result<_>>()?;
+        let mut entries = Vec::new();
+        self.visit_entries(block, |masked| {
+            entries.push(masked.restore_entry(block.predictor, |index| self.read_key(index))?);
+            Ok(())
+        })?;
         let block = FinalBlock {
             block: Block::new(header, entries),
             certificate,
@@ -161,6 +176,22 @@ impl Pack {
         Ok(self.locate_block(height)?.ordinals.len())
     }
 
+    /// Returns the encoding of what [`Self::read_block`] returns.
+    pub fn read_encoded_block(&self, height: u64) -> Result<Vec<u8>> {
+        if self.is_verifying() {
+            return Ok(encode(&self.read_block(height)?));
+        }
+        let (block, (header, certificate)) =
+            (self.locate_block(height)?, self.read_header(height)?);
+        self.prepare_scan()?;
+        let mut bytes = encode(&(header, block.ordinals.len() as u32));
+        self.visit_entries(block, |masked| {
+            masked.encode_entry(block.predictor, |index| self.read_key(index), &mut bytes)
+        })?;
+        encode_into(&certificate, &mut bytes);
+        Ok(bytes)
+    }
+
     /// Returns the block's slot, and its ids unless all of them expire before `min_expiry_slot`.
     pub fn read_ids(&self, height: u64, min_expiry_slot: u64) -> Result<(u64, Vec<TransactionId>)> {
         let block = self.locate_block(height)?;
@@ -169,12 +200,14 @@ impl Pack {
             let ids = entries.iter().map(|entry| entry.transaction.id());
             return Ok((block.predictor.slot, ids.collect()));
         }
-        let ids = (block.ordinals.clone())
-            .take_while(|_| block.max_expiry_slot >= min_expiry_slot)
-            .map(|ordinal| {
-                self.visit_entry(ordinal, |masked| Ok(masked.compute_id(block.predictor)))
-            });
-        Ok((block.predictor.slot, ids.collect::<Result<_>>()?))
+        let mut ids = Vec::new();
+        if block.max_expiry_slot >= min_expiry_slot {
+            self.visit_entries(block, |masked| {
+                ids.push(masked.compute_id(block.predictor));
+                Ok(())
+            })?;
+        }
+        Ok((block.predictor.slot, ids))
     }
 
     /// Returns the ordinals of the entries that may have `value`, or `None` if the pack lacks `index`.
@@ -195,17 +228,48 @@ impl Pack {
     }
 
     fn locate_tags(&self) -> Result<Option<[RecordLocation; 2]>> {
-        let read_next = |previous: RecordLocation| -> Result<_> {
-            Ok(self.file.read_record_header(previous.get_end())?.1)
+        Ok(self.load_tags()?.map(|records| records.locations))
+    }
+
+    fn load_tags(&self) -> Result<Option<&TagRecords>> {
+        let read_records = || {
+            let (_, index) = self
+                .file
+                .read_record_header(self.header.headers.get_end())?;
+            let (_, charges) = self.file.read_record_header(index.get_end())?;
+            Ok(TagRecords {
+                locations: [index, charges],
+                block_charges_us: self
+                    .file
+                    .read_array(charges, 0..charges.payload_length, 8)?,
+            })
         };
-        let locate_records = || {
-            let index = read_next(self.header.headers);
-            match index.and_then(|index| Ok([index, read_next(index)?])) {
-                Err(HistoryError::Corrupt { .. }) => Ok(None),
-                records => records.map(Some),
-            }
+        let find_records = || match read_records() {
+            Err(HistoryError::Corrupt { .. }) => Ok(None),
+            records => records.map(Some),
         };
-        load_once(&self.tags, locate_records).copied()
+        load_once(&self.tags, find_records).map(Option::as_ref)
+    }
+
+    /// Returns the totals of the block at `height` if the pack has them. Nothing commits to them, so
+    /// a pack that is verified has none.
+    pub fn find_totals(&self, height: u64) -> Result<Option<BlockTotals>> {
+        if self.is_verifying() {
+            return Ok(None);
+        }
+        let transaction_count = self.locate_block(height)?.ordinals.len() as u64;
+        let index = (height - self.header.heights.start) as usize;
+        let charge = (self.load_tags()?).and_then(|records| records.block_charges_us.get(index));
+        Ok(charge.map(|&charged_us| BlockTotals {
+            transaction_count,
+            charged_us,
+        }))
+    }
+
+    /// Returns whether the index of tags is known to have the topics that equal their entry's sender.
+    /// The releases that wrote no totals left those to the index of senders.
+    pub fn has_sender_topics(&self) -> Result<bool> {
+        Ok(self.find_totals(self.header.heights.start)?.is_some())
     }
 
     fn read_postings(
@@ -329,26 +393,34 @@ impl Pack {
     }
 
     fn read_entry(&self, block: &PackedBlock, ordinal: u32) -> Result<(u32, BlockEntry)> {
-        self.visit_entry(ordinal, |masked| {
-            let entry = masked.restore_entry(block.predictor, |index| self.read_key(index))?;
-            Ok((masked.offset, entry))
-        })
+        // A search goes backwards, so it needs none of the later entries.
+        let chunk = self.load_chunk(ordinal, ordinal.saturating_add(1))?;
+        let masked = &chunk.entries[(ordinal - chunk.first_ordinal) as usize];
+        let entry = masked.restore_entry(block.predictor, |index| self.read_key(index))?;
+        Ok((masked.offset, entry))
     }
 
-    fn visit_entry<T>(
+    /// It holds each chunk until its end, since other readers replace the cached one.
+    fn visit_entries(
         &self,
-        ordinal: u32,
-        visit: impl FnOnce(&MaskedEntry) -> Result<T>,
-    ) -> Result<T> {
-        match self.load_chunk(ordinal)?.get_entry(ordinal) {
-            Some(masked) => visit(masked),
-            None => Err(self.report_corruption(format!("the pack lacks entry {ordinal}"))),
+        block: &PackedBlock,
+        mut visit: impl FnMut(&MaskedEntry) -> Result<()>,
+    ) -> Result<()> {
+        let mut ordinals = block.ordinals.clone();
+        while !ordinals.is_empty() {
+            let chunk = self.load_chunk(ordinals.start, u32::MAX)?;
+            let entries = &chunk.entries[(ordinals.start - chunk.first_ordinal) as usize..];
+            let entries = &entries[..entries.len().min(ordinals.len())];
+            entries.iter().try_for_each(&mut visit)?;
+            ordinals.start += entries.len() as u32;
         }
+        Ok(())
     }
 
-    fn load_chunk(&self, ordinal: u32) -> Result<Arc<Chunk>> {
+    /// Returns a chunk that has `ordinal`. It may end at `end_ordinal`.
+    fn load_chunk(&self, ordinal: u32, end_ordinal: u32) -> Result<Arc<Chunk>> {
         let cached = self.last_chunk.lock().clone();
-        if let Some(chunk) = cached.filter(|chunk| chunk.get_entry(ordinal).is_some()) {
+        if let Some(chunk) = cached.filter(|chunk| chunk.has_entry(ordinal)) {
             return Ok(chunk);
         }
         let chunks = &self.load_directory()?.chunks;
@@ -356,13 +428,19 @@ impl Pack {
             [..chunks.partition_point(|chunk| chunk.0 <= ordinal)]
             .last()
             .ok_or_else(|| self.report_corruption("the pack has no chunk"))?;
-        let entries = decode_chunk(&self.file.read_payload(location)?)
-            .map_err(|error| self.file.report_corruption(location.offset, error))?;
+        let entries = decode_chunk(
+            &self.file.read_payload(location)?,
+            end_ordinal - first_ordinal,
+        )
+        .map_err(|error| self.file.report_corruption(location.offset, error))?;
         let chunk = Arc::new(Chunk {
             first_ordinal,
             entries,
         });
-        *self.last_chunk.lock() = Some(chunk.clone());
+        if !chunk.has_entry(ordinal) {
+            return Err(self.report_corruption(format!("the pack lacks entry {ordinal}")));
+        }
+        let _previous_chunk = self.last_chunk.lock().replace(chunk.clone());
         Ok(chunk)
     }
 

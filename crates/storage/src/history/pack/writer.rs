@@ -1,38 +1,52 @@
 //! Writes a pack, one block at a time.
+//!
+//! One thread decodes a batch of entries and numbers their keys. The packing threads
+//! then hash, mask and compress them, so the file does not depend on the number of threads.
 
-use std::collections::HashMap;
+use std::mem::take;
 use std::ops::Range;
 
-use meterchain_types::{Block, FinalBlock, PublicKey, encode, encode_into, get_encoded_length};
+use ahash::HashMap;
+use meterchain_types::{FinalBlock, PublicKey, Signature, encode, encode_into};
 
-use super::chunk::{MaskedEntry, Predictor, create_compressor, decode_chunk, encode_chunk};
-use super::{BUCKET_COUNT, Directory, Pack, PackHeader, PackedBlock, get_bucket};
+use super::chunk::{MaskedEntry, Predictor, decode_chunk, encode_chunk};
+use super::index_writer::{TagWriter, encode_index};
+use super::threads::map_in_parallel;
+use super::{Directory, PackHeader, PackedBlock};
 use crate::history::block_index::compute_key;
+use crate::history::block_reader::{BlockReader, PlainEntry};
 use crate::history::error::{HistoryError, Result};
-use crate::history::record::{RecordFile, RecordKind, RecordLocation};
-use crate::history::tags::{TopicSource, list_tag_keys};
+use crate::history::record::{RecordFile, RecordKind, RecordLocation, SYNC_STEP_BYTES};
+use crate::history::tags::{BlockTags, TopicSource, list_tag_keys};
 
 /// A chunk ends at either limit. Reading one transaction decodes one chunk.
 const CHUNK_ENTRY_COUNT: usize = 128;
 const CHUNK_BYTES: usize = 128 << 10;
-/// Syncing in steps keeps the block log's syncs from waiting behind a whole pack.
-const SYNC_INTERVAL_BYTES: u64 = 1 << 20;
+/// The encoded size of the entries that are decoded at a time.
+const BATCH_BYTES: usize = 512 << 10;
 
-struct PackWriter<'a> {
-    file: &'a RecordFile,
+/// Beyond a batch, it holds 8 bytes for each entry and each tag, and each distinct key.
+pub(in crate::history) struct PackWriter {
+    pub file: RecordFile,
+    /// The blocks so far.
+    pub heights: Range<u64>,
     length: u64,
     synced_length: u64,
-    compressor: zstd::bulk::Compressor<'static>,
     directory: Directory,
+    /// The entries of the incomplete chunk, and their encoded size.
     chunk: Vec<MaskedEntry>,
     chunk_bytes: usize,
-    key_indices: HashMap<PublicKey, u32>,
-    keys: Vec<u8>,
-    /// The index key and the ordinal of each entry.
-    by_id: Vec<(u32, u32)>,
-    by_sender: Vec<(u32, u32)>,
+    written_count: u32,
+    key_indexes: HashMap<PublicKey, u32>,
+    /// The index keys of each entry.
+    id_keys: Vec<u32>,
+    sender_keys: Vec<u32>,
+    tags: Option<TagWriter>,
     headers: Vec<u8>,
 }
+
+/// An entry and its signatures with the indexes of their keys.
+type NumberedEntry = (PlainEntry, Vec<(u32, Signature)>);
 
 /// Writes the blocks of `heights`, which must not be empty, and returns the header and the file length.
 /// With a `source`, the pack gets an index of tags.
@@ -42,184 +56,193 @@ pub fn write_pack(
     read_block: impl Fn(u64) -> Result<FinalBlock>,
     source: Option<&dyn TopicSource>,
 ) -> Result<(PackHeader, u64)> {
-    let mut writer = PackWriter {
-        file,
-        length: file.write_file_header(&PackHeader::default())?,
-        synced_length: 0,
-        compressor: create_compressor().map_err(HistoryError::Compression)?,
-        directory: Directory::default(),
-        chunk: Vec::new(),
-        chunk_bytes: 0,
-        key_indices: HashMap::new(),
-        keys: Vec::new(),
-        by_id: Vec::new(),
-        by_sender: Vec::new(),
-        headers: Vec::new(),
-    };
-    let mut tags = source.map(TagWriter::new);
-    for height in heights.clone() {
-        let block = read_block(height)?;
-        writer.add_block(&block)?;
-        (tags.iter_mut()).try_for_each(|tags| tags.add_block(&block.block))?;
+    let mut writer = PackWriter::new(file.clone(), heights.start, source.is_some())?;
+    for height in heights {
+        writer.add_block(&encode(&read_block(height)?), source)?;
     }
-    let (header, length) = writer.finish(heights)?;
-    let length = tags.map_or(Ok(length), |tags| tags.finish(file, length))?;
-    Ok((header, length))
+    writer.finish()
 }
 
-/// Durably adds the index of tags to `pack`, which has none, and returns its size.
-pub fn append_tags(pack: &Pack, source: &dyn TopicSource) -> Result<u64> {
-    let (mut tags, offset) = (TagWriter::new(source), pack.get_length()?);
-    for height in pack.header.heights.clone() {
-        tags.add_block(&pack.read_block(height)?.block)?;
-    }
-    let length = tags.finish(&pack.file, offset)?;
-    pack.file.sync()?;
-    Ok(length - offset)
-}
-
-pub(super) struct TagWriter<'a> {
-    source: &'a dyn TopicSource,
-    next_ordinal: u32,
-    pub postings: Vec<(u32, u32)>,
-}
-
-impl<'a> TagWriter<'a> {
-    pub fn new(source: &'a dyn TopicSource) -> Self {
-        Self {
-            source,
-            next_ordinal: 0,
-            postings: Vec::new(),
-        }
+impl PackWriter {
+    pub fn new(file: RecordFile, start_height: u64, has_tags: bool) -> Result<Self> {
+        Ok(Self {
+            length: file.write_file_header(&PackHeader::default())?,
+            file,
+            heights: start_height..start_height,
+            synced_length: 0,
+            directory: Directory::default(),
+            chunk: Vec::new(),
+            chunk_bytes: 0,
+            written_count: 0,
+            key_indexes: HashMap::default(),
+            id_keys: Vec::new(),
+            sender_keys: Vec::new(),
+            tags: has_tags.then(TagWriter::default),
+            headers: Vec::new(),
+        })
     }
 
-    pub fn add_block(&mut self, block: &Block) -> Result<()> {
-        for entry in block.entries.iter() {
-            let keys = list_tag_keys(self.source, block.header.slot, entry)?;
-            (self.postings).extend(keys.into_iter().map(|key| (key, self.next_ordinal)));
-            self.next_ordinal += 1;
-        }
-        Ok(())
+    pub fn has_tags(&self) -> bool {
+        self.tags.is_some()
     }
 
-    /// Writes the index at `offset`, and returns the file length. The empty record at its end is
-    /// written after a sync, so an index that has it is whole.
-    fn finish(self, file: &RecordFile, offset: u64) -> Result<u64> {
-        let index = file.write_record(offset, RecordKind::Table, &encode_index(self.postings))?;
-        file.sync()?;
-        let end = file.write_record(index.get_end(), RecordKind::Table, &[])?;
-        Ok(end.get_end())
-    }
-}
-
-impl PackWriter<'_> {
-    fn add_block(&mut self, FinalBlock { block, certificate }: &FinalBlock) -> Result<()> {
+    /// Adds the next final block from its encoding. A writer with tags needs a `source`.
+    pub fn add_block(
+        &mut self,
+        bytes: &[u8],
+        source: Option<&dyn TopicSource>,
+    ) -> Result<BlockTags> {
+        let (file, height) = (self.file.clone(), self.heights.end);
+        let report_corruption =
+            |error| file.report_corruption(0, format!("block {height}: {error}"));
+        let mut reader = BlockReader::new(bytes).map_err(report_corruption)?;
         let predictor = Predictor {
-            slot: block.header.slot,
-            seed: block.header.seed(),
+            slot: reader.header.slot,
+            seed: reader.header.seed(),
         };
-        let mut offset = get_encoded_length(&block.header) + size_of::<u32>();
-        for entry in block.entries.iter() {
-            let (ordinal, transaction) = (self.by_id.len() as u32, &entry.transaction);
-            self.by_id.push((compute_key(&transaction.id().0), ordinal));
-            self.by_sender
-                .push((compute_key(transaction.sender.as_bytes()), ordinal));
-            let get_key_index = |key: PublicKey| {
-                let next_index = self.key_indices.len() as u32;
-                *self.key_indices.entry(key).or_insert_with(|| {
-                    self.keys.extend(key.0);
-                    next_index
-                })
-            };
-            let masked = MaskedEntry::new(entry, offset as u32, predictor, get_key_index);
-            self.chunk.push(masked);
-            let entry_bytes = get_encoded_length(entry);
-            offset += entry_bytes;
-            self.chunk_bytes += entry_bytes;
-            if self.chunk.len() == CHUNK_ENTRY_COUNT || self.chunk_bytes >= CHUNK_BYTES {
-                self.flush_chunk()?;
+        let (first_ordinal, mut max_expiry_slot) = (self.id_keys.len() as u32, 0);
+        let (mut batch, mut batch_bytes, mut tags) = (Vec::new(), 0, BlockTags::default());
+        while let Some(entry) = reader.read_entry().map_err(report_corruption)? {
+            max_expiry_slot = max_expiry_slot.max(entry.body.expiry_slot);
+            tags.totals.add_receipt(&entry.receipt);
+            batch_bytes += entry.range.len();
+            batch.push(self.number_keys(entry));
+            if batch_bytes >= BATCH_BYTES {
+                self.add_batch(&mut batch, predictor, source, &mut tags)?;
+                batch_bytes = 0;
             }
         }
+        self.add_batch(&mut batch, predictor, source, &mut tags)?;
         let header_start = self.headers.len() as u32;
-        encode_into(&(&block.header, certificate), &mut self.headers);
-        let expiry_slots = block
-            .entries
-            .iter()
-            .map(|entry| entry.transaction.expiry_slot);
-        let end_ordinal = self.by_id.len() as u32;
+        encode_into(&reader.header, &mut self.headers);
+        self.headers.extend(reader.unread_bytes);
         self.directory.blocks.push(PackedBlock {
             predictor,
-            max_expiry_slot: expiry_slots.max().unwrap_or(0),
-            ordinals: end_ordinal - block.entries.len() as u32..end_ordinal,
+            max_expiry_slot,
+            ordinals: first_ordinal..self.id_keys.len() as u32,
             header: header_start..self.headers.len() as u32,
         });
-        Ok(())
+        (self.tags.iter_mut()).for_each(|writer| writer.add_totals(tags.totals));
+        self.heights.end += 1;
+        Ok(tags)
     }
 
-    fn flush_chunk(&mut self) -> Result<()> {
-        if self.chunk.is_empty() {
-            return Ok(());
+    fn number_keys(&mut self, mut entry: PlainEntry) -> NumberedEntry {
+        (self.sender_keys).push(compute_key(entry.body.sender.as_bytes()));
+        let authorizations = take(&mut entry.authorizations).into_iter().map(|signed| {
+            let next_index = self.key_indexes.len() as u32;
+            let index = self
+                .key_indexes
+                .entry(signed.public_key)
+                .or_insert(next_index);
+            (*index, signed.signature)
+        });
+        (entry, authorizations.collect())
+    }
+
+    /// Empties `batch`.
+    fn add_batch(
+        &mut self,
+        batch: &mut Vec<NumberedEntry>,
+        predictor: Predictor,
+        source: Option<&dyn TopicSource>,
+        tags: &mut BlockTags,
+    ) -> Result<()> {
+        let mask_entry = |(entry, authorizations): NumberedEntry| {
+            let (id, range) = (entry.body.compute_id(), entry.range.clone());
+            let tag_keys = source.map_or(Ok(Vec::new()), |source| {
+                list_tag_keys(source, predictor.slot, (&entry.body, &entry.receipt), None)
+            });
+            let masked = MaskedEntry::new(entry, &id, authorizations, predictor);
+            (masked, range, compute_key(&id.0), tag_keys)
+        };
+        let entries = map_in_parallel(take(batch), CHUNK_ENTRY_COUNT, mask_entry);
+        let mut chunks = Vec::new();
+        for (masked, range, id_key, tag_keys) in entries {
+            if let Some(writer) = &mut self.tags {
+                let tag_keys = tag_keys?;
+                writer.add_entry(&tag_keys);
+                tags.add_postings(&tag_keys, &range);
+            }
+            self.id_keys.push(id_key);
+            self.chunk.push(masked);
+            self.chunk_bytes += range.len();
+            if self.chunk.len() == CHUNK_ENTRY_COUNT || self.chunk_bytes >= CHUNK_BYTES {
+                let next_chunk = Vec::with_capacity(CHUNK_ENTRY_COUNT);
+                chunks.push(std::mem::replace(&mut self.chunk, next_chunk));
+                self.chunk_bytes = 0;
+            }
         }
-        let payload =
-            encode_chunk(&self.chunk, &mut self.compressor).map_err(HistoryError::Compression)?;
-        // The log is deleted on the strength of this comparison.
-        if decode_chunk(&payload).map_err(HistoryError::Compression)? != self.chunk {
-            let reason = "the chunk does not decode to its entries";
-            return Err(self.file.report_corruption(self.length, reason));
+        self.write_chunks(chunks)
+    }
+
+    fn write_chunks(&mut self, chunks: Vec<Vec<MaskedEntry>>) -> Result<()> {
+        let compress_chunk = |entries: Vec<MaskedEntry>| {
+            let payload = encode_chunk(&entries).map_err(HistoryError::Compression)?;
+            // The log is deleted on the strength of this comparison.
+            if decode_chunk(&payload, u32::MAX).map_err(HistoryError::Compression)? != entries {
+                let reason = "the chunk does not decode to its entries";
+                return Err(self.file.report_corruption(self.length, reason));
+            }
+            Ok((entries.len() as u32, payload))
+        };
+        for result in map_in_parallel(chunks, 1, compress_chunk) {
+            let (entry_count, payload) = result?;
+            let location = self.append_record(&payload)?;
+            self.directory.chunks.push((self.written_count, location));
+            self.written_count += entry_count;
         }
-        let first_ordinal = (self.by_id.len() - self.chunk.len()) as u32;
-        let location = self.append_record(&payload)?;
-        self.directory.chunks.push((first_ordinal, location));
-        self.chunk.clear();
-        self.chunk_bytes = 0;
         Ok(())
     }
 
     fn append_record(&mut self, payload: &[u8]) -> Result<RecordLocation> {
-        let location = (self.file).write_record(self.length, RecordKind::Table, payload)?;
+        let location = (self.file).write_record_in_steps(
+            self.length,
+            RecordKind::Table,
+            payload,
+            SYNC_STEP_BYTES,
+        )?;
         self.length = location.get_end();
-        if self.length - self.synced_length >= SYNC_INTERVAL_BYTES {
+        if self.length - self.synced_length >= SYNC_STEP_BYTES as u64 {
             self.file.sync()?;
             self.synced_length = self.length;
         }
         Ok(location)
     }
 
-    fn finish(mut self, heights: Range<u64>) -> Result<(PackHeader, u64)> {
-        use std::mem::take;
+    fn append_keys(&mut self) -> Result<RecordLocation> {
+        let mut keys = vec![[0; size_of::<PublicKey>()]; self.key_indexes.len()];
+        for (key, index) in take(&mut self.key_indexes) {
+            keys[index as usize] = key.0;
+        }
+        self.append_record(keys.as_flattened())
+    }
 
-        self.flush_chunk()?;
-        let (keys, headers) = (take(&mut self.keys), take(&mut self.headers));
-        let (by_id, by_sender) = (take(&mut self.by_id), take(&mut self.by_sender));
-        let blocks = &self.directory.blocks;
+    fn append_index(&mut self, keys: Vec<u32>) -> Result<RecordLocation> {
+        self.append_record(&encode_index(keys.iter().copied().zip(0..)))
+    }
+
+    /// Completes a pack that has a block, without the last sync. Returns the header and the file length.
+    pub fn finish(mut self) -> Result<(PackHeader, u64)> {
+        let last_chunk = Some(take(&mut self.chunk)).filter(|chunk| !chunk.is_empty());
+        self.write_chunks(Vec::from_iter(last_chunk))?;
+        let (id_keys, sender_keys) = (take(&mut self.id_keys), take(&mut self.sender_keys));
+        let (blocks, headers) = (&self.directory.blocks, take(&mut self.headers));
         let header = PackHeader {
-            heights,
+            heights: self.heights.clone(),
             first_slot: blocks[0].predictor.slot,
             last_slot: blocks[blocks.len() - 1].predictor.slot,
-            keys: self.append_record(&keys)?,
-            by_id: self.append_record(&encode_index(by_id))?,
-            by_sender: self.append_record(&encode_index(by_sender))?,
+            keys: self.append_keys()?,
+            by_id: self.append_index(id_keys)?,
+            by_sender: self.append_index(sender_keys)?,
             directory: self.append_record(&encode(&self.directory))?,
             headers: self.append_record(&headers)?,
         };
         self.file.write_file_header(&header)?;
-        Ok((header, self.length))
+        let length = match self.tags {
+            Some(tags) => tags.write_records(&self.file, self.length)?,
+            None => self.length,
+        };
+        Ok((header, length))
     }
-}
-
-/// Returns the byte offset of each bucket and of the end, followed by the sorted `postings`.
-fn encode_index(mut postings: Vec<(u32, u32)>) -> Vec<u8> {
-    postings.sort_unstable();
-    let mut bytes = Vec::new();
-    for bucket in 0..=BUCKET_COUNT {
-        let posting_count = postings.partition_point(|(key, _)| get_bucket(*key) < bucket);
-        encode_into(
-            &(4 * (BUCKET_COUNT + 1) + 8 * posting_count as u32),
-            &mut bytes,
-        );
-    }
-    for posting in &postings {
-        encode_into(posting, &mut bytes);
-    }
-    bytes
 }

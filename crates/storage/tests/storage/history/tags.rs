@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use meterchain_storage::{HistoryFilter, HistoryStore, MemoryFileSystem, StoredTransaction};
+use meterchain_storage::{
+    BlockTotals, FileSystem, HistoryFilter, HistoryStore, MemoryFileSystem, StoredTransaction,
+    TopicSource,
+};
 use meterchain_types::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -26,6 +29,7 @@ pub fn create_tagged_chain(block_count: u64) -> Vec<FinalBlock> {
         for entry in &mut entries {
             let mut body = entry.transaction.body().clone();
             let salt = body.salt;
+            entry.receipt.cpu_us = salt % 9;
             body.options.sponsor = (salt % 5 == 0).then(|| get_sender(salt / 5));
             let authorizations = entry.transaction.authorizations().to_vec();
             entry.transaction = SignedTransaction::new(body, authorizations);
@@ -116,13 +120,122 @@ fn sponsors_and_topics_are_found_in_the_log_and_in_packs_with_or_without_an_inde
         store.append_final(blocks).unwrap();
         store.maintain(19).unwrap();
     }
+    compare_totals(&store, &chain);
     compare_searches(&store, &chain);
     while store.pack_blocks_with_tags(&ListedTopics(42)).unwrap() {}
     store.maintain(49).unwrap();
+    compare_totals(&store, &chain);
     compare_searches(&store, &chain);
     archive_history(&store).unwrap();
     assert!(store.is_only_in_archive(30));
+    compare_totals(&store, &chain);
     compare_searches(&store, &chain);
+}
+
+fn compare_totals(store: &HistoryStore, chain: &[FinalBlock]) {
+    for FinalBlock { block, .. } in chain {
+        let expected = BlockTotals {
+            transaction_count: block.entries.len() as u64,
+            charged_us: block
+                .entries
+                .iter()
+                .map(|entry| entry.receipt.charged_us())
+                .sum(),
+        };
+        assert_eq!(
+            store.read_block_totals(block.header.height),
+            Ok(Some(expected))
+        );
+    }
+    assert_eq!(store.read_block_totals(chain.len() as u64), Ok(None));
+}
+
+/// One pack with 5,000 transactions of a player, of which only the first has an event that names it.
+fn create_busy_player_chain() -> (Vec<FinalBlock>, HistoryFilter) {
+    let mut chain = create_chain(1);
+    let create_call = |salt| create_entry(get_sender(0), get_block_slot(1), salt);
+    let mut entries = Vec::from_iter((0..5_000).map(create_call));
+    entries[0].receipt.events = vec![create_event("paid", get_sender(0).to_string())];
+    entries[0].receipt.cpu_us = 7;
+    chain.push(create_block(chain.last(), entries));
+    while chain.len() < 6 {
+        chain.push(create_block(chain.last(), Vec::new()));
+    }
+    let filter = HistoryFilter {
+        topic: Some(get_sender(0).to_string()),
+        ..HistoryFilter::default()
+    };
+    (chain, filter)
+}
+
+#[test]
+fn a_search_by_topic_skips_the_other_transactions_of_that_player() {
+    let (chain, filter) = create_busy_player_chain();
+    let (_, store) = create_store(&chain, &create_config());
+    for _ in ["log", "pack"] {
+        let page = store
+            .search_transactions(&filter, ALL_TOPICS, None, 10)
+            .unwrap();
+        assert_eq!((page.transactions.len(), page.next_cursor), (1, None));
+        while store.pack_blocks_with_tags(ALL_TOPICS).unwrap() {}
+    }
+}
+
+/// Release 0.4.0 indexed no topic that names the sender, and ended the pack with an empty record.
+#[test]
+fn a_pack_without_totals_has_its_sender_topics_in_the_index_of_senders() {
+    struct NoTopics;
+    impl TopicSource for NoTopics {
+        fn get_height(&self) -> u64 {
+            u64::MAX
+        }
+
+        fn list_topics(&self, _slot: u64, _event: &Event) -> Result<Vec<String>, LocalFault> {
+            Ok(Vec::new())
+        }
+    }
+    const TABLE_KIND: u8 = 4;
+    let (chain, filter) = create_busy_player_chain();
+    let (file_system, store) = create_store(&chain, &create_config());
+    while store.pack_blocks_with_tags(&NoTopics).unwrap() {}
+    store.maintain(5).unwrap();
+    let pack = file_system.open_file("000000000000.pack").unwrap();
+    let offset = pack.get_length().unwrap() - (9 + 4 + 8 * PACK_BLOCK_COUNT);
+    let checksum = crc32fast::hash(&encode(&(TABLE_KIND, offset, 0_u32)));
+    pack.truncate(offset).unwrap();
+    pack.write_at(offset, &encode(&(TABLE_KIND, 0_u32, checksum)))
+        .unwrap();
+
+    let store = open_store(&file_system, &create_config()).unwrap();
+    while store.index_pack_tags(ALL_TOPICS).unwrap() {}
+    assert_eq!(pack.get_length().unwrap(), offset + 9);
+    let (mut match_count, mut cursor) = (0, None);
+    for _ in 0..2 {
+        let page = store
+            .search_transactions(&filter, ALL_TOPICS, cursor, 10)
+            .unwrap();
+        (match_count, cursor) = (match_count + page.transactions.len(), page.next_cursor);
+    }
+    assert_eq!((match_count, cursor), (1, None));
+    compare_totals(&store, &chain);
+}
+
+#[test]
+fn a_pack_that_grows_with_the_chain_equals_one_that_is_written_at_once() {
+    let (chain, _) = create_busy_player_chain();
+    let [grown, written] = [1, chain.len()].map(|step| {
+        let (file_system, store) = create_store(&[], &create_config());
+        for blocks in chain.chunks(step) {
+            store.append_final(blocks).unwrap();
+            while store.pack_blocks_with_tags(ALL_TOPICS).unwrap() {}
+            let draft = file_system.open_file("next-pack.tmp");
+            let next_height = blocks[blocks.len() - 1].block.header.height + 1;
+            assert_eq!(draft.is_ok(), next_height % PACK_BLOCK_COUNT != 0);
+        }
+        let pack = file_system.open_file("000000000000.pack").unwrap();
+        meterchain_storage::frame_file::read_range(&*pack, 0..pack.get_length().unwrap()).unwrap()
+    });
+    assert!(grown == written);
 }
 
 #[test]
@@ -198,5 +311,27 @@ fn a_search_by_topic_reads_each_block_with_a_match_once() {
             read_bytes < pack_bytes * 3 / 2,
             "{read_bytes} of {pack_bytes}"
         );
+    }
+}
+
+#[test]
+fn a_failure_or_a_power_loss_while_a_pack_grows_changes_no_answer() {
+    let chain = create_tagged_chain(14);
+    for operation_count in 0..80 {
+        let (file_system, mut store) = create_store(&chain, &create_config());
+        file_system.fail_after(Some(operation_count / 2));
+        for height in 0..10 {
+            store.pack_blocks_with_tags(&ListedTopics(height)).ok();
+        }
+        file_system.fail_after(None);
+        if operation_count % 2 == 0 {
+            file_system.crash(operation_count);
+            store = open_store(&file_system, &create_config()).unwrap();
+        }
+        while store.pack_blocks_with_tags(ALL_TOPICS).unwrap() {}
+        store.maintain(13).unwrap();
+        file_system.open_file("000000000008.pack").unwrap();
+        compare_with_chain(&store, &chain).unwrap();
+        compare_totals(&store, &chain);
     }
 }
