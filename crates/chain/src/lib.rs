@@ -36,6 +36,7 @@ pub mod records;
 mod replay_observer;
 mod replayer;
 mod scan_index;
+mod seed_check;
 mod shared_sums;
 mod simulation;
 mod stopped_runs;

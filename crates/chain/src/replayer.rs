@@ -1,6 +1,6 @@
 //! Replays a block from its recorded inputs and checks it.
 
-use meterchain_crypto::{verify_seed_proof, verify_signature};
+use meterchain_crypto::verify_signature;
 use meterchain_metering::window::WindowOverflow;
 use meterchain_metering::{
     InvalidReceipt, Replayer, RunKind, TimeRange, Watchdog, find_wrong_draw,
@@ -21,6 +21,7 @@ use crate::execution::{
 use crate::executor::Executor;
 use crate::open_block::OpenBlock;
 use crate::replay_observer::ReplayMeter;
+use crate::seed_check::SeedCheck;
 use crate::transaction_state::TransactionState;
 use crate::{BlockError, Chain, ChainState, InvalidBlock, VerifiedEntries};
 
@@ -28,8 +29,6 @@ use crate::{BlockError, Chain, ChainState, InvalidBlock, VerifiedEntries};
 const UNCOUNTED_READ_COUNT: u64 = 16;
 /// Half the price of `get_row`, which can need a page of each of two trees.
 const MIN_FUEL_PER_READ: u64 = 3_000;
-/// One worker checks the draws of this many entries at a time.
-const DRAW_GROUP_LENGTH: usize = 1_024;
 
 #[derive(Clone)]
 struct ReplayedBatch {
@@ -290,12 +289,21 @@ impl BlockReplayer {
     pub fn finish(self, header: &SignedHeader) -> Result<ChainState, BlockError> {
         self.check_producer(header)?;
         check_incarnation(header, self.block.shared.incarnation)?;
-        self.check_randomness(header)?;
-        let workers = self.block.shared.chain.workers.clone();
-        let head = self
-            .block
-            .seal(header.seed_proof, |_| *header.signature())?;
-        workers.spawn_optional(move || drop(self.chunks));
+        let (block, chunks) = (self.block, self.chunks);
+        let workers = block.shared.chain.workers.clone();
+        let seed_check = SeedCheck {
+            seed_key: block.leader.seed_key,
+            seed_input: block.compute_seed_input(),
+            seed_proof: header.seed_proof,
+            producer: header.producer,
+        };
+        let job = (workers.clone()).spawn_job(move || {
+            let result = seed_check.check_randomness(&chunks, &workers);
+            workers.spawn_optional(move || drop(chunks));
+            result
+        });
+        let head = block.seal(header.seed_proof, |_| *header.signature())?;
+        job.wait()?;
         if let Some((field, recorded, expected)) = find_differing_field!(
             header,
             head.header,
@@ -352,29 +360,6 @@ impl BlockReplayer {
             });
         }
         Ok(())
-    }
-
-    /// R8: "The seed proof verifies, and recorded random bytes equal the stream derived from it."
-    fn check_randomness(&self, header: &SignedHeader) -> Result<(), InvalidBlock> {
-        if !verify_seed_proof(
-            &self.block.leader.seed_key,
-            &self.block.compute_seed_input(),
-            &header.seed_proof,
-        ) {
-            return Err(InvalidBlock::InvalidSeedProof {
-                producer: header.producer,
-            });
-        }
-        let seed = header.seed();
-        let find_error = |entry: &BlockEntry| {
-            let id = entry.transaction.id();
-            let draw_index = find_wrong_draw(&seed, &id, &entry.receipt.inputs)?;
-            Some(InvalidBlock::WrongDraw { id, draw_index })
-        };
-        let groups = (self.chunks.iter()).flat_map(|chunk| chunk.chunks(DRAW_GROUP_LENGTH));
-        let errors = (self.block.shared.chain.workers)
-            .map(groups, |entries| entries.iter().find_map(find_error));
-        errors.into_iter().flatten().next().map_or(Ok(()), Err)
     }
 }
 

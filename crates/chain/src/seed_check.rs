@@ -1,0 +1,44 @@
+//! R8: "The seed proof verifies, and recorded random bytes equal the stream derived from it."
+
+use meterchain_crypto::verify_seed_proof;
+use meterchain_metering::find_wrong_draw;
+use meterchain_platform::WorkerPool;
+use meterchain_types::{BlockEntry, Hash, Name, SeedKey, SeedProof};
+
+use crate::{InvalidBlock, VerifiedEntries};
+
+/// One worker checks the draws of this many entries at a time.
+const GROUP_LENGTH: usize = 1_024;
+
+/// What the rule needs from a block besides its entries, so that it can run beside the state root.
+pub(crate) struct SeedCheck {
+    pub producer: Name,
+    pub seed_key: SeedKey,
+    pub seed_input: Hash,
+    pub seed_proof: SeedProof,
+}
+
+impl SeedCheck {
+    pub fn check_randomness(
+        &self,
+        chunks: &[VerifiedEntries],
+        workers: &WorkerPool,
+    ) -> Result<(), InvalidBlock> {
+        let seed = self.seed_proof.seed();
+        let find_error = |entry: &BlockEntry| {
+            let id = entry.transaction.id();
+            let draw_index = find_wrong_draw(&seed, &id, &entry.receipt.inputs)?;
+            Some(InvalidBlock::WrongDraw { id, draw_index })
+        };
+        let groups = chunks.iter().flat_map(|chunk| chunk.chunks(GROUP_LENGTH));
+        let (is_proof_valid, errors) = workers.join(
+            || verify_seed_proof(&self.seed_key, &self.seed_input, &self.seed_proof),
+            || workers.map(groups, |entries| entries.iter().find_map(find_error)),
+        );
+        if !is_proof_valid {
+            let producer = self.producer;
+            return Err(InvalidBlock::InvalidSeedProof { producer });
+        }
+        errors.into_iter().flatten().next().map_or(Ok(()), Err)
+    }
+}
