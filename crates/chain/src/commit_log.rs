@@ -229,8 +229,8 @@ impl CommitLog {
         self.writes.len()
     }
 
-    /// Yields the latest write of each key that has one from the index `start` on. The sums must
-    /// have been flushed.
+    /// Yields the latest write of each key that has one from the index `start` on. It omits a key
+    /// whose sum is not flushed, since that gets a later write.
     pub fn iter_latest_writes(&self, start: usize) -> impl Iterator<Item = WriteVersion> {
         (self.writes[start..].iter())
             .filter(|(id, version)| self.get_key(*id).version == *version)

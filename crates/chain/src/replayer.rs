@@ -2,9 +2,7 @@
 
 use meterchain_crypto::verify_signature;
 use meterchain_metering::window::WindowOverflow;
-use meterchain_metering::{
-    InvalidReceipt, Replayer, RunKind, TimeRange, Watchdog, find_wrong_draw,
-};
+use meterchain_metering::{InvalidReceipt, Replayer, RunKind, TimeRange, Watchdog};
 use meterchain_platform::DiskPolicy;
 use meterchain_state::{StateReader, WriteSet};
 use meterchain_types::{
@@ -29,6 +27,8 @@ use crate::{BlockError, Chain, ChainState, InvalidBlock, VerifiedEntries};
 const UNCOUNTED_READ_COUNT: u64 = 16;
 /// Half the price of `get_row`, which can need a page of each of two trees.
 const MIN_FUEL_PER_READ: u64 = 3_000;
+/// Only a whole block, as in catch-up, has this many entries in one call.
+const MIN_EARLY_ROOT_LENGTH: usize = 8_192;
 
 #[derive(Clone)]
 struct ReplayedBatch {
@@ -234,7 +234,15 @@ impl BlockReplayer {
         };
         let mut costs = Vec::with_capacity(entries.len());
         let mut executor = Executor::new(&self.block.shared, batch);
+        // The next block cannot start before this one's root, because its bills depend on the shape of
+        // the tree. The cores that the dependencies leave idle therefore hash most writes beforehand.
+        let is_parallel = self.block.shared.chain.execution_thread_count > 1;
+        let early_root_index = (is_parallel && entries.len() >= MIN_EARLY_ROOT_LENGTH)
+            .then(|| entries.len().saturating_sub(entries.len() / 4));
         for (index, entry) in entries.iter().enumerate() {
+            if early_root_index == Some(index) {
+                self.block.start_root()?;
+            }
             self.block.check_duplicate(entry.transaction.id())?;
             self.block.budget = self.block.budget.subtract_entry(entry)?;
             if is_cancelled() {

@@ -42,7 +42,7 @@ use crate::versioned_map::{Position, Reader};
 const GROUP_LENGTH: usize = 16;
 /// The length of a segment as a multiple of the distance that workers run ahead. Workers are idle
 /// between segments, but new predictions apply only to the next one.
-const SEGMENT_FACTOR: usize = 8;
+const SEGMENT_FACTOR: usize = 16;
 /// After a segment has failed, this many transactions are executed serially.
 const SERIAL_LENGTH: usize = 128;
 /// A run with a page miss starts at most this many of its reads at once.

@@ -8,7 +8,8 @@ use meterchain_testkit::{
     Mix, TestChain, Workload, compile_probe, create_genesis, derive_full_key, parse_name,
 };
 use meterchain_types::{
-    Block, ErrorCode, Genesis, Rules, SignedTransaction, Sponsorship, SystemAction, Transaction,
+    Block, ErrorCode, Genesis, Parameters, Rules, SignedTransaction, Sponsorship, SystemAction,
+    Transaction,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -215,4 +216,24 @@ fn parallel_execution_equals_serial_execution_on_generated_blocks() {
         let count = error_codes.iter().filter(|known| **known == code).count();
         assert!(count >= 100, "{count} receipts have {code:?}");
     }
+}
+
+/// Its replay has several segments, and starts the state root while sums are pending.
+#[test]
+fn long_block_replays_in_parallel() {
+    let mut chain = TestChain::new(&Genesis {
+        parameters: Parameters::for_capacity(100_000),
+        ..create_genesis(4, PLAYER_COUNT)
+    });
+    chain.run_system_action("arcade", &create_offer("arcade", 1 << 30));
+    let mut workload = Workload::new(Mix::Arcade, PLAYER_COUNT, 1);
+    let transactions = Vec::from_iter((0..9_000).map(|_| {
+        let mut transaction = workload.create_transaction(&chain);
+        transaction.options.sponsor = Some(transaction.contract);
+        chain.sign_transaction(transaction)
+    }));
+    let (block, _) = chain.build_block(&transactions);
+    assert_eq!(block.entries.len(), transactions.len());
+    let validator = Chain::new(chain.chain.id(), WorkerPool::new(4).unwrap());
+    validator.replay_block(&chain.head, &block, false).unwrap();
 }
