@@ -1,0 +1,6 @@
+# The redesigned node on 21 eight-core producers in four regions
+
+**Question.** With the dependency graph, the new forwarder, one size controller and substitutes for dead leaders, does the chain hold 40,000
+transactions a second at a p99 of 1 s, through the loss and return of a region, and 60,000 for 30 s? If not, which phase takes the time?
+One machine cannot answer this. The producers have 168 cores, a devnet's regions hide the delay from TCP's congestion control, and the
+simulation scales the load down a hundredfold. The smallest network that has the target's quorum is the target's own.
