@@ -389,22 +389,57 @@ fn callee_between_the_reservation_and_the_draw_cancels_no_loss() {
     }
 }
 
+/// Draws, and then writes 1,500 times each of the two keys of `KEY_BYTES` bytes at offsets 0 and 256.
+const REWRITING_GAME: &str = r#"(module
+    (import "meterchain" "reserve_fuel" (func $reserve_fuel (param i64)))
+    (import "meterchain" "draw_random" (func $draw_random (param i32 i32)))
+    (import "meterchain" "set_row" (func $set_row (param i32 i32 i32 i32)))
+    (memory 1)
+    (data (i32.const 200) "\ff")
+    (data (i32.const 456) "\ff")
+    (func (export "play") (local $count i32)
+        (memory.fill (i32.const 0) (i32.const 1) (i32.const 200))
+        (memory.fill (i32.const 256) (i32.const 2) (i32.const 200))
+        (call $reserve_fuel (i64.const 35000000))
+        (call $draw_random (i32.const 512) (i32.const 1))
+        (loop
+            (call $set_row (i32.const 0) (i32.const KEY_BYTES) (i32.const 512) (i32.const 1))
+            (call $set_row (i32.const 256) (i32.const KEY_BYTES) (i32.const 512) (i32.const 1))
+            (local.set $count (i32.add (local.get $count) (i32.const 1)))
+            (br_if 0 (i32.lt_u (local.get $count) (i32.const 1500))))))"#;
+
 #[test]
 fn deep_paths_of_a_players_keys_cancel_no_loss() {
-    let chain = TestChain::with_genesis(|genesis| {
-        genesis.contracts[1].rows = [1, 2].map(|key| create_deep_rows(key, 200)).concat();
-    });
-    let writes = [SetRow(1), SetRow(2)].repeat(1_500);
-    let script = [&[Reserve(35_000_000), Draw(1)][..], &writes].concat();
-    let trial = TrialLimit {
-        draw_elapsed_us: 110_000,
-        ..TrialLimit::NONE
-    };
-    let (transactions, mut builder) =
-        ([sign_script(&chain, &script, 100_000)], chain.start_block());
-    let report = builder
-        .execute_batch(&transactions, trial, |_| false)
-        .unwrap();
-    assert_eq!(report.entries[0].receipt.error_code, None);
-    assert!(report.runs[0].cost.deferred_ns < 1_000_000);
+    // From version 5 on, only a long key has a deep path.
+    for (rules, key_bytes) in [(Rules::V4, 1), (Rules::V5, 201)] {
+        let [shallow_us, deep_us] = [0, 200].map(|row_count| {
+            let chain = TestChain::with_genesis(|genesis| {
+                let module = REWRITING_GAME.replace("KEY_BYTES", &key_bytes.to_string());
+                genesis.protocol_version = rules.version;
+                genesis.contracts[1].code = wat::parse_str(module).unwrap();
+                genesis.contracts[1].rows =
+                    [1, 2].map(|key| create_deep_rows(key, row_count)).concat();
+            });
+            let trial = TrialLimit {
+                draw_elapsed_us: 110_000,
+                ..TrialLimit::NONE
+            };
+            let transactions = [chain.sign_transaction(Transaction {
+                max_cpu_us: 100_000,
+                ..chain.create_transaction("player0", "probe", "play", Vec::new())
+            })];
+            let mut builder = chain.start_block();
+            let report = builder
+                .execute_batch(&transactions, trial, |_| false)
+                .unwrap();
+            assert_eq!(report.entries[0].receipt.error_code, None);
+            assert!(report.runs[0].cost.deferred_ns < 1_000_000);
+            report.entries[0].receipt.resource_us
+        });
+        assert!(
+            deep_us > shallow_us + 100,
+            "version {}: {deep_us} and {shallow_us} us",
+            rules.version
+        );
+    }
 }

@@ -176,12 +176,12 @@ impl ByzantineProducer {
         votes: Vec<Bytes>,
     ) {
         // The interval lets the peer certify the notarized block before the view is nullified.
-        let interval = Duration::from_millis(if self.style == VotingStyle::LateEcho {
-            100
-        } else {
-            0
-        });
+        let interval = Duration::from_millis(if self.style.is_late() { 100 } else { 0 });
+        let is_delayed = self.style == VotingStyle::DelayedLateEcho;
         context.child("votes").spawn(move |context| async move {
+            if is_delayed {
+                context.sleep(interval).await;
+            }
             for vote in votes {
                 sender.send(Recipients::One(peer.clone()), vote, true);
                 context.sleep(interval).await;
@@ -193,6 +193,7 @@ impl ByzantineProducer {
         match self.style {
             VotingStyle::Echo
             | VotingStyle::LateEcho
+            | VotingStyle::DelayedLateEcho
             | VotingStyle::NoFinalize
             | VotingStyle::Hostile => true,
             VotingStyle::SelectiveEcho => self.machine.rng.lock().random(),

@@ -22,12 +22,22 @@ pub enum VotingStyle {
     /// It notarizes only after the peer has voted to nullify, and nullifies a moment later.
     /// When the quorum depends on it, notarized blocks accumulate without becoming final.
     LateEcho,
+    /// Like [`Self::LateEcho`], but it also waits before it notarizes. Every honest producer has then
+    /// voted to nullify, so each of those blocks can be abandoned.
+    DelayedLateEcho,
     /// It echoes at once, but finalizes no block and declines its turns.
     NoFinalize,
     /// It answers every vote with nullify votes for that view and the next.
     Hostile,
     /// It signs only its own proposals.
     Silent,
+}
+
+impl VotingStyle {
+    /// Returns whether it notarizes only after the peer has voted to nullify.
+    pub(super) fn is_late(self) -> bool {
+        matches!(self, Self::LateEcho | Self::DelayedLateEcho)
+    }
 }
 
 /// Signs each vote of one epoch once, however many peers get it.
@@ -71,7 +81,7 @@ impl EchoVoter {
             vote if self.style == VotingStyle::Hostile => [vote.view(), vote.view().next()]
                 .map(|view| self.sign_nullify(Round::new(vote.epoch(), view)))
                 .to_vec(),
-            Vote::Notarize(Notarize { proposal, .. }) if self.style == VotingStyle::LateEcho => {
+            Vote::Notarize(Notarize { proposal, .. }) if self.style.is_late() => {
                 self.postponed_proposals
                     .insert((peer, proposal.round), proposal);
                 Vec::new()

@@ -46,20 +46,23 @@ fn at_most_one_of_two_blocks_for_a_view_becomes_final() {
 
 /// While one honest producer is down, views are both notarized and nullified, and honest leaders
 /// extend those blocks. A Byzantine leader abandons them all by extending the last final block.
-/// About half of all schedules reach that. Each one that is tried must pass the checker.
 #[test]
 fn byzantine_leader_abandons_a_notarized_branch() {
-    let has_deep_switch = |seed| {
+    let run_with_style = |style| {
         let mut scenario = Scenario {
-            byzantine_styles: vec![VotingStyle::LateEcho; 2],
+            byzantine_styles: vec![style; 2],
             attacks: vec![Attack::MismatchedChunks],
-            ..Scenario::new(seed, 7, 30_000)
+            ..Scenario::new(1, 7, 30_000)
         };
         scenario.add_fault(2_000, 26_000, [6], Fault::Pause);
-        let report = run_checked(&scenario);
-        (2..8).any(|depth| report.get_count(&format!("fork_switch.depth_{depth}")) > 0)
+        run_checked(&scenario)
     };
-    assert!((1..=16).any(has_deep_switch));
+    // Without the delay, an honest producer can see a notarization before it votes to nullify.
+    run_with_style(VotingStyle::LateEcho);
+    let report = run_with_style(VotingStyle::DelayedLateEcho);
+    let has_deep_switch =
+        (2..8).any(|depth| report.get_count(&format!("fork_switch.depth_{depth}")) > 0);
+    assert!(has_deep_switch, "{:#?}", report.counters);
 }
 
 /// While one honest producer is down, blocks are notarized and not final. Players send 72 MiB meanwhile.
