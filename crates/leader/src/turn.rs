@@ -80,7 +80,7 @@ pub enum BlockLimit {
     Execution,
     /// The leader waited for a quorum to replay.
     Replay,
-    /// The bandwidth to a quorum.
+    /// The leader waited for the links to a quorum.
     Link,
     /// The rate at which the leader or a quorum stores blocks.
     BlockLog,
@@ -94,11 +94,6 @@ pub enum BlockLimit {
 pub struct SizeLimits {
     initial_usage: BlockUsage,
     storage: StorageBudget,
-    link_bytes: u64,
-    /// The size of the largest transaction that the block may hold.
-    pub max_transaction_bytes: u64,
-    /// The same for a deployment.
-    pub max_deployment_bytes: u64,
     /// The fuel that must stay in the bucket.
     reserved_fuel: u64,
 }
@@ -109,22 +104,13 @@ impl SizeLimits {
         Self {
             initial_usage,
             storage: StorageBudget::default(),
-            link_bytes: u64::MAX,
-            max_transaction_bytes: u64::MAX,
-            max_deployment_bytes: u64::MAX,
             reserved_fuel: 0,
         }
     }
 
     /// Takes the limits from the latest reports.
     pub fn update(&mut self, capacity: &Capacity) {
-        (self.storage, self.link_bytes) =
-            (capacity.get_storage_budget(), capacity.get_link_bytes());
-        self.max_transaction_bytes = capacity.shared_link.large_entries.get_max_included_bytes();
-        self.max_deployment_bytes = capacity
-            .shared_link
-            .large_entries
-            .get_max_deployment_bytes();
+        self.storage = capacity.get_storage_budget();
     }
 
     /// Withholds the fuel that `scheduler` saves for a heavy run.
@@ -135,22 +121,15 @@ impl SizeLimits {
 
     /// Returns the limit that a block at `usage` has reached.
     pub fn find_reached(&self, usage: BlockUsage) -> Option<BlockLimit> {
-        match self.get_used_bytes(usage) {
-            _ if usage.written_key_count >= self.storage.key_count => Some(BlockLimit::Checkpoints),
-            bytes if bytes >= self.storage.byte_count => Some(BlockLimit::BlockLog),
-            bytes => (bytes >= self.link_bytes).then_some(BlockLimit::Link),
+        match usage.written_key_count >= self.storage.key_count {
+            true => Some(BlockLimit::Checkpoints),
+            false => (self.get_used_bytes(usage) >= self.storage.byte_count)
+                .then_some(BlockLimit::BlockLog),
         }
     }
 
     /// Returns the largest used fraction of any of the block's budgets.
     pub fn compute_used_share(&self, usage: BlockUsage) -> f64 {
-        let link_share = self.get_used_bytes(usage) as f64 / self.link_bytes.max(1) as f64;
-        self.compute_paced_share(usage).max(link_share)
-    }
-
-    /// Leaves out the link's limit. Bytes that left at its pace would only show that a link carries
-    /// that much, or less after one lost packet, so a limit that is too low would never lift.
-    fn compute_paced_share(&self, usage: BlockUsage) -> f64 {
         let divide = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
         let initial = self.initial_usage;
         let byte_limit = initial.remaining_bytes.min(self.storage.byte_count);
@@ -166,7 +145,7 @@ impl SizeLimits {
     pub fn is_ahead_of_pace(&self, usage: BlockUsage, time_until_seal: Duration) -> bool {
         let withheld_share = MAX_WITHHELD_SHARE * time_until_seal.div_duration_f64(SLOT).min(1.0);
         let seal_fuel = SEAL_FUEL.min((self.initial_usage.remaining_fuel - self.reserved_fuel) / 4);
-        self.compute_paced_share(usage) > 1.0 - withheld_share
+        self.compute_used_share(usage) > 1.0 - withheld_share
             || !time_until_seal.is_zero() && usage.remaining_fuel < self.reserved_fuel + seal_fuel
     }
 
@@ -187,10 +166,10 @@ pub fn compute_pause(time_until_seal: Duration) -> Duration {
 /// Returns the pause between two messages that forward transactions, at the time `wall_us`.
 ///
 /// Each message costs its recipient a packet, several wake-ups and a small batch of signatures.
-/// Only the last ones that reach a block affect latency, and under a backlog none does.
-pub fn compute_forwarding_pause(wall_us: u64, has_backlog: bool) -> Duration {
+/// Only the last ones that reach a block affect latency.
+pub fn compute_forwarding_pause(wall_us: u64) -> Duration {
     let time_until_seal = get_time_until_slot(get_slot(wall_us) + 1, wall_us);
-    match has_backlog || time_until_seal > FORWARDING_LEAD + BULK_FORWARDING_PAUSE {
+    match time_until_seal > FORWARDING_LEAD + BULK_FORWARDING_PAUSE {
         true => BULK_FORWARDING_PAUSE,
         false => FORWARDING_PAUSE,
     }
@@ -251,22 +230,14 @@ mod tests {
     }
 
     #[test]
-    fn forwarding_is_prompt_before_the_seal_unless_there_is_a_backlog() {
-        let pauses = [
-            (10, false),
-            (310, false),
-            (330, false),
-            (499, false),
-            (499, true),
-        ]
-        .map(|(ms, has_backlog)| {
-            compute_forwarding_pause(7_000_000 + ms * 1_000, has_backlog).as_millis()
-        });
-        assert_eq!(pauses, [32, 32, 3, 3, 32]);
+    fn forwarding_is_prompt_before_the_seal() {
+        let pauses = [10, 310, 330, 499]
+            .map(|ms| compute_forwarding_pause(7_000_000 + ms * 1_000).as_millis());
+        assert_eq!(pauses, [32, 32, 3, 3]);
     }
 
     #[test]
-    fn only_the_limit_of_the_link_is_released_at_once() {
+    fn budget_of_bytes_is_released_until_the_seal() {
         let create_usage = |used_bytes: u64| BlockUsage {
             remaining_fuel: 1,
             remaining_bytes: 1_000_000 - used_bytes,
@@ -274,12 +245,9 @@ mod tests {
             written_key_count: 0,
             unhashed_write_count: 0,
         };
-        let mut limits = SizeLimits::new(create_usage(0));
+        let limits = SizeLimits::new(create_usage(0));
         assert!(limits.is_ahead_of_pace(create_usage(500_000), SLOT));
-        limits.link_bytes = 100_000;
-        assert!(!limits.is_ahead_of_pace(create_usage(99_000), SLOT));
-        let reached = limits.find_reached(create_usage(100_000));
-        assert_eq!(reached, Some(BlockLimit::Link));
+        assert!(!limits.is_ahead_of_pace(create_usage(500_000), SLOT / 2));
     }
 
     #[test]

@@ -24,15 +24,12 @@ fn main() {
     genesis.parameters = Default::default();
     let chain = TestChain::new(&genesis);
     let candidates = Vec::from_iter((0..SENDER_COUNT).map(|index| Candidate {
-        is_deployment: false,
         is_overdue: false,
         transaction: chain.sign_roll(&format!("player{index}")),
         holder: format!("p{}", index / 50 % 21).parse().unwrap(),
     }));
     let ledger = CostLedger::new(&chain.head.epoch);
     let room = RemainingBudget {
-        max_transaction_bytes: u64::MAX,
-        max_deployment_bytes: u64::MAX,
         time_until_seal: Duration::from_millis(300),
         is_parent_final: true,
         used_share: 0.0,

@@ -13,7 +13,7 @@ use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 
 use crate::checks::read_sponsored_us;
-use crate::deployments::{DeploymentChecker, is_deployment};
+use crate::deployments::DeploymentChecker;
 use crate::entries::Entry;
 use crate::pool::{Pool, StateLimits};
 use crate::revalidation::{list_affected_entries, list_changed_accounts, revalidate_entries};
@@ -170,19 +170,10 @@ impl Mempool {
         self.pool.read().included_counts[lane as usize]
     }
 
-    /// Returns whether `transaction` is a deployment whose sender has the right to deploy.
-    pub fn is_permitted_deployment(&self, transaction: &SignedTransaction) -> bool {
-        is_deployment(transaction) && {
-            let state = self.pool.read().final_state.clone();
-            matches!(state.get_account(&transaction.sender), Ok(Some(sender)) if sender.can_deploy)
-        }
-    }
-
     /// Returns `transaction`, which the pool of `holder` has, as a candidate for this node's block.
     pub fn create_candidate(&self, transaction: SignedTransaction, holder: Name) -> Candidate {
         Candidate {
             is_overdue: false,
-            is_deployment: self.is_permitted_deployment(&transaction),
             transaction,
             holder,
         }

@@ -59,10 +59,8 @@ impl Committer {
                     .track_operation(|| self.history.store_candidate(&block))?;
                 self.ledger.send(LedgerMessage::CandidateStored(block.id()));
                 let elapsed = self.feedback.timers.get_uptime() - start_time;
-                let (slot, byte_count) = (block.header.slot, get_encoded_length(&block));
-                let mut capacity = self.feedback.capacity.lock();
-                capacity.storage.record_stored_block(elapsed, || byte_count);
-                (capacity.pacing).record_block(slot, byte_count as u64, start_time);
+                (self.feedback.capacity.lock().storage)
+                    .record_stored_block(elapsed, || get_encoded_length(&block));
             }
             Commit::Final(blocks) => self.commit_final(blocks).await?,
             Commit::Snapshot { snapshot, reply } => {

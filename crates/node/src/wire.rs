@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use meterchain_consensus::ViewContext;
 use meterchain_crypto::SecretKey;
-use meterchain_leader::capacity::VoterReport;
+use meterchain_leader::capacity::{Throughput, VoterReport};
 use meterchain_types::{
     BlockContext, BlockEntry, BlockHeader, Certificate, DecodeError, Hash, Name, Signature,
     SignedHeader, Version, decode, encode, get_encoded_length,
@@ -65,11 +65,11 @@ pub enum BlockMessage {
     RelayChunk(Chunk),
     /// Feedback between the leader of a round and one voter. A node that does not know it drops it.
     Flow(Round, FlowMessage),
-    /// A chunk that a producer passes on within its region.
+    /// A chunk or fragment that a producer passes on within its region.
     RoutedChunk {
         /// The producers to pass it to.
         recipients: Vec<Name>,
-        /// An encoded `RelayChunk`.
+        /// An encoded `RelayChunk` or `Fragment`.
         message: Bytes,
     },
     /// The modules that the leader of a round asks the producers to compile.
@@ -92,6 +92,8 @@ pub enum FlowMessage {
     ReportRequest = 4,
     /// The voter's progress and capacity.
     Report(VoterReport) = 5,
+    /// What the voter has measured on earlier streams, in answer to the request.
+    Throughput(Throughput) = 8,
 }
 
 /// A range of an encoded block.
@@ -183,7 +185,8 @@ pub struct Chunk {
     pub index: u32,
     /// The digest of the previous chunk, or zero for the first.
     pub previous_digest: Hash,
-    /// The encoded `Vec<BlockEntry>`, which is decoded only after the signature has verified.
+    /// The encoded `Vec<BlockEntry>`, from protocol version 5 on possibly as a Zstandard frame. It is
+    /// decoded only after the signature has verified.
     pub entries: Vec<u8>,
     /// The leader's signature over the chunk's digest.
     pub signature: Signature,
@@ -197,16 +200,16 @@ impl Chunk {
     }
 }
 
-/// Consecutive bytes of an encoded [`Chunk`].
+/// Consecutive bytes of an encoded [`Chunk`], or from protocol version 5 on a recovery shard of it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Fragment {
     /// The block that the chunk belongs to.
     pub position: StreamPosition,
     /// The chunk's index in the stream.
     pub chunk_index: u32,
-    /// The zero-based index in the chunk.
+    /// The zero-based index in the chunk. Recovery shards follow the others.
     pub index: u8,
-    /// How many fragments hold the chunk.
+    /// How many fragments restore the chunk.
     pub count: u8,
     /// The bytes.
     pub bytes: Vec<u8>,
@@ -265,26 +268,6 @@ impl ChunkSigner {
         self.chunk_count += 1;
         chunk.signature = key.sign(&self.previous_digest);
         chunk
-    }
-
-    /// Divides `chunk` into at most `max_count` signed fragments of about equal size.
-    pub fn sign_fragments(&self, chunk: &Chunk, max_count: u8, key: &SecretKey) -> Vec<Fragment> {
-        let encoded = encode(chunk);
-        let parts = encoded.chunks(encoded.len().div_ceil(max_count.max(1).into()));
-        let count = parts.len() as u8;
-        let sign_part = |(index, bytes): (u8, &[u8])| {
-            let mut fragment = Fragment {
-                position: chunk.position,
-                chunk_index: chunk.index,
-                index,
-                count,
-                bytes: bytes.to_vec(),
-                signature: Signature::ZERO,
-            };
-            fragment.signature = key.sign(&fragment.compute_digest(&self.chain_id));
-            fragment
-        };
-        (0..count).zip(parts).map(sign_part).collect()
     }
 
     /// Returns how many chunks have been signed.

@@ -47,9 +47,6 @@ pub const SEAL_LAG: Duration = scale_slot(100);
 pub const MAX_LAG: Duration = scale_slot(250);
 /// A block is stored before the next view starts, and should take at most this long.
 pub const STORE_TIME: Duration = scale_slot(240);
-/// A stream whose transit time grows by more than this exceeds the bandwidth of a link. A
-/// retransmission or a longer route adds less.
-pub const MAX_TRANSIT_GROWTH: Duration = scale_slot(500);
 
 /// The pause between two messages that forward transactions, while they may be the last for a block.
 pub const FORWARDING_PAUSE: Duration = scale_slot(6);

@@ -7,6 +7,9 @@ use meterchain_types::timing::{MAX_PAUSE, STEP_TIME, Uptime};
 
 use super::StorageBudget;
 
+/// A rate of arrival is taken over at least this long, since chunks arrive whole and in groups.
+const MIN_RATE_WINDOW_US: u64 = MAX_PAUSE.as_micros() as u64;
+
 /// What a voter tells the leader about its stream. Times count from the leader's request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StreamProgress {
@@ -39,8 +42,8 @@ pub struct VoterReport {
 /// same blocks, so the ratio of two rates depends neither on the contracts nor on the bills.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReplayRate {
-    elapsed_us: u64,
-    billed_us: u64,
+    pub(super) elapsed_us: u64,
+    pub(super) billed_us: u64,
 }
 
 impl Default for ReplayRate {
@@ -70,15 +73,25 @@ impl ReplayRate {
     }
 }
 
+/// A stream after the arrival of one of its chunks.
+#[derive(Clone, Copy, Default)]
+struct Arrival {
+    time_us: u64,
+    entry_count: u64,
+    byte_count: u64,
+    billed_us: u64,
+}
+
 /// Measures a voter's progress in one stream.
 pub struct StreamMeter {
-    request_time: Uptime,
+    pub(super) request_time: Uptime,
     progress: StreamProgress,
+    /// It starts with the empty stream.
+    arrivals: Vec<Arrival>,
+    peak_bytes_per_second: u64,
     /// The time and the busy time of the last report.
     reported_us: (u64, u64),
-    reported_count: u64,
-    received_bytes: u64,
-    reported_bytes: u64,
+    reported_arrival: Arrival,
 }
 
 impl StreamMeter {
@@ -87,28 +100,78 @@ impl StreamMeter {
         Self {
             request_time,
             progress: StreamProgress::default(),
+            arrivals: vec![Arrival::default()],
+            peak_bytes_per_second: 0,
             reported_us: (0, 0),
-            reported_count: 0,
-            received_bytes: 0,
-            reported_bytes: 0,
+            reported_arrival: Arrival::default(),
         }
     }
 
-    /// Adds `byte_count` to the size of the transactions that have arrived.
-    pub fn add_received_bytes(&mut self, byte_count: u64) {
-        self.received_bytes += byte_count;
-    }
-
-    /// Records that the first `entry_count` entries have arrived. Returns a report if one is due.
-    pub fn record_arrival(&mut self, entry_count: u64, now: Uptime) -> Option<StreamProgress> {
+    /// Records the arrival of entries of `byte_count` bytes that bill `billed_us`, after which the stream
+    /// has `entry_count`. Returns a report if one is due.
+    pub fn record_arrival(
+        &mut self,
+        entry_count: u64,
+        byte_count: u64,
+        billed_us: u64,
+        now: Uptime,
+    ) -> Option<StreamProgress> {
+        let previous = self.get_latest_arrival();
         let progress = self.advance_time(now);
         if entry_count > progress.received_count {
+            let time_us = progress.time_us;
             if progress.replayed_count >= progress.received_count {
-                progress.start_us = progress.time_us;
+                progress.start_us = time_us;
             }
-            (progress.received_count, progress.arrival_us) = (entry_count, progress.time_us);
+            (progress.received_count, progress.arrival_us) = (entry_count, time_us);
+            self.add_arrival(Arrival {
+                time_us,
+                entry_count,
+                byte_count: previous.byte_count + byte_count,
+                billed_us: previous.billed_us.saturating_add(billed_us),
+            });
         }
         self.poll_report()
+    }
+
+    fn add_arrival(&mut self, latest: Arrival) {
+        let older_count = (self.arrivals)
+            .partition_point(|arrival| arrival.time_us + MIN_RATE_WINDOW_US < latest.time_us);
+        // The window starts at an arrival, just before or just after the shortest one would.
+        for start in self.arrivals[older_count.saturating_sub(1)..]
+            .iter()
+            .take(2)
+        {
+            let duration_us = MIN_RATE_WINDOW_US.max(latest.time_us - start.time_us);
+            let rate = (latest.byte_count - start.byte_count) * 1_000_000 / duration_us;
+            self.peak_bytes_per_second = self.peak_bytes_per_second.max(rate);
+        }
+        self.arrivals.push(latest);
+    }
+
+    fn get_latest_arrival(&self) -> Arrival {
+        self.arrivals.last().copied().unwrap_or_default()
+    }
+
+    /// Returns the most bytes per second that have arrived. The links carry at least that.
+    pub(super) fn get_peak_rate(&self) -> u64 {
+        self.peak_bytes_per_second
+    }
+
+    /// Returns the time from the first entry's arrival to the last one's.
+    pub(super) fn get_arrival_span(&self) -> Duration {
+        let first_time_us = self.arrivals.get(1).map_or(0, |arrival| arrival.time_us);
+        Duration::from_micros(self.progress.arrival_us - first_time_us)
+    }
+
+    /// Returns the time for which the replayed entries have kept this node busy, and their bills.
+    pub(super) fn get_replay_rate(&self) -> ReplayRate {
+        let is_replayed = |arrival: &&Arrival| arrival.entry_count <= self.progress.replayed_count;
+        let replayed = self.arrivals.iter().rfind(is_replayed);
+        ReplayRate {
+            elapsed_us: self.progress.busy_us,
+            billed_us: replayed.map_or(0, |arrival| arrival.billed_us),
+        }
     }
 
     /// Records that the first `entry_count` entries are replayed. Returns a report if one is due.
@@ -129,17 +192,17 @@ impl StreamMeter {
     }
 
     /// Reports follow the work, so that a lightly loaded voter sends few. One is also due whenever
-    /// the entries have doubled or their bytes have grown by half, which lifts the limits on the link.
+    /// the entries have doubled or their bytes have grown by half, which corrects the rate of the links.
     fn poll_report(&mut self) -> Option<StreamProgress> {
         let progress = self.progress;
         let busy_us = progress.busy_us + progress.get_current_us();
         let (reported_time_us, reported_busy_us) = self.reported_us;
+        let (latest, reported) = (self.get_latest_arrival(), self.reported_arrival);
         let is_due = busy_us >= reported_busy_us + STEP_TIME.as_micros() as u64
-            || self.received_bytes > self.reported_bytes + self.reported_bytes / 2
+            || latest.byte_count > reported.byte_count + reported.byte_count / 2
             || progress.time_us >= reported_time_us + 2 * MAX_PAUSE.as_micros() as u64;
-        (is_due || progress.received_count > 2 * self.reported_count).then(|| {
-            self.reported_bytes = self.received_bytes;
-            self.reported_count = progress.received_count;
+        (is_due || progress.received_count > 2 * reported.entry_count).then(|| {
+            self.reported_arrival = latest;
             self.reported_us = (progress.time_us, busy_us);
             progress
         })

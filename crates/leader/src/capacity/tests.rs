@@ -9,6 +9,7 @@ const BUILD_TIME: Duration = Duration::from_millis(450);
 /// One entry takes the leader 20 µs.
 const ENTRY_TIME: Duration = Duration::from_micros(20);
 const ENTRY_BYTES: u64 = 250;
+const ENTRY_BILL_US: u64 = 15;
 
 /// A voter behind a link that delivers in order.
 struct ModelVoter {
@@ -26,10 +27,13 @@ struct Network {
     link_bytes_per_ms: u64,
     /// What the leader has measured to each voter.
     round_trip: Option<Duration>,
+    /// What each voter has measured in each earlier turn. The leader has the first voter's measurements.
+    meters: Vec<Vec<StreamMeter>>,
 }
 
 enum Event {
-    Arrival(u64),
+    /// The entries so far, and the new ones.
+    Arrival(u64, u64),
     Replay(u64),
 }
 
@@ -55,6 +59,7 @@ impl Network {
             get_delay_ms,
             link_bytes_per_ms: u64::MAX,
             round_trip: None,
+            meters: Vec::new(),
         }
     }
 
@@ -69,6 +74,18 @@ impl Network {
         }
     }
 
+    /// Lets all nodes receive and replay a full block without any delay.
+    fn receive_other_block(&mut self) {
+        let get_delay_ms = std::mem::replace(&mut self.get_delay_ms, |_| 1);
+        self.run_turn();
+        self.capacity.voters.clear();
+        self.get_delay_ms = get_delay_ms;
+    }
+
+    fn measure_throughput(&self, voter_index: usize) -> Throughput {
+        Throughput::measure(self.meters.iter().rev().map(|meters| &meters[voter_index]))
+    }
+
     fn get_delay(&self, time: Uptime) -> Duration {
         Duration::from_millis((self.get_delay_ms)(time.as_millis()))
     }
@@ -76,7 +93,8 @@ impl Network {
     /// Builds under an endless backlog.
     fn run_turn(&mut self) -> Outcome {
         let names: Vec<_> = self.voters.iter().map(|voter| voter.name).collect();
-        self.capacity.begin_stream(&names, 14, Uptime::ZERO);
+        let throughput = self.measure_throughput(0);
+        (self.capacity).begin_stream(&names, 14, Uptime::ZERO, throughput);
         self.capacity.record_round_trips(|_| self.round_trip);
         self.capacity.publish_stream(Uptime::ZERO);
         let request_time = self.get_delay(Uptime::ZERO);
@@ -95,14 +113,19 @@ impl Network {
                 .capacity
                 .get_allowance(now, BUILD_TIME.saturating_sub(now))
             {
-                _ if step.byte_count >= self.capacity.get_link_bytes() => Duration::ZERO,
-                StepDecision::Execute(time) => time.min(BUILD_TIME.saturating_sub(now)),
-                StepDecision::Wait(_) => Duration::ZERO,
+                StepDecision::Execute {
+                    time, byte_count, ..
+                } => {
+                    let entry_count = byte_count.div_ceil(ENTRY_BYTES).min(1_000_000) as u32;
+                    (time.min(ENTRY_TIME * entry_count)).min(BUILD_TIME.saturating_sub(now))
+                }
+                StepDecision::Wait(..) => Duration::ZERO,
             };
             now += cost.max(TICK);
             if !cost.is_zero() {
                 let entry_count = cost.div_duration_f64(ENTRY_TIME).ceil() as u64;
                 step.entry_count += entry_count;
+                step.billed_us += entry_count * ENTRY_BILL_US;
                 (step.byte_count, step.cost, step.end_time) =
                     (step.entry_count * ENTRY_BYTES, step.cost + cost, now);
                 self.capacity.record_step(step);
@@ -112,7 +135,10 @@ impl Network {
                 for (index, voter) in self.voters.iter().enumerate() {
                     idle_times[index] = idle_times[index].max(arrival_time) + cost * voter.slowdown;
                     let count = step.entry_count;
-                    events.insert((arrival_time, index, 2 * count), Event::Arrival(count));
+                    events.insert(
+                        (arrival_time, index, 2 * count),
+                        Event::Arrival(count, entry_count),
+                    );
                     events.insert(
                         (idle_times[index], index, 2 * count + 1),
                         Event::Replay(count),
@@ -122,7 +148,12 @@ impl Network {
             while let Some(entry) = events.first_entry().filter(|entry| entry.key().0 <= now) {
                 let ((time, index, _), event) = entry.remove_entry();
                 let progress = match event {
-                    Event::Arrival(count) => meters[index].record_arrival(count, time),
+                    Event::Arrival(count, new_count) => meters[index].record_arrival(
+                        count,
+                        new_count * ENTRY_BYTES,
+                        new_count * ENTRY_BILL_US,
+                        time,
+                    ),
                     Event::Replay(count) => meters[index].record_replay(count, time),
                 };
                 reports.extend(
@@ -141,10 +172,14 @@ impl Network {
                     ..VoterReport::default()
                 };
                 if slowdown > 0 {
-                    self.capacity.record_report(name, report);
+                    if progress == StreamProgress::default() {
+                        (self.capacity).record_throughput(name, self.measure_throughput(index));
+                    }
+                    self.capacity.record_report(name, report, now);
                 }
             }
         }
+        self.meters.push(meters);
         let answering =
             (self.voters.iter().zip(idle_times)).filter(|(voter, _)| voter.slowdown > 0);
         let mut idle_times: Vec<_> = answering.map(|(_, time)| time).collect();
@@ -155,6 +190,12 @@ impl Network {
             lag_ms: lag.as_millis(),
         }
     }
+}
+
+fn begin_stream(voters: &[Name], required_count: usize) -> Capacity {
+    let mut capacity = Capacity::default();
+    capacity.begin_stream(voters, required_count, Uptime::ZERO, Throughput::default());
+    capacity
 }
 
 #[test]
@@ -210,27 +251,78 @@ fn time_in_transit_does_not_shrink_blocks() {
     ];
     for get_delay_ms in delays {
         let mut network = Network::new(&[(20, 1)], get_delay_ms);
+        network.receive_other_block();
         for _ in 0..3 {
             // After a drop in the delay the voters do have a queue, which the seal's limit cuts.
             let outcome = network.run_turn();
             assert!(outcome.cost_ms >= 400, "{outcome:?}");
         }
-        assert_eq!(network.capacity.get_link_bytes(), u64::MAX);
     }
 }
 
 #[test]
-fn slow_link_is_learned_and_then_forgotten() {
+fn idle_distant_links_carry_large_blocks_from_the_first_turn() {
+    let mut network = Network::new(&[(20, 1)], |_| 110);
+    network.round_trip = Some(Duration::from_millis(220));
+    let costs_ms = [(); 3].map(|()| network.run_turn().cost_ms);
+    assert!(costs_ms[0] >= 330 && costs_ms[1] >= 449, "{costs_ms:?}");
+}
+
+#[test]
+fn slow_link_is_filled_without_a_long_queue_from_the_second_turn() {
+    let delays: [fn(u128) -> u64; 2] = [|_| 1, |_| 110];
+    for (get_delay_ms, max_lag_ms) in delays.into_iter().zip([130, 300]) {
+        for link_bytes_per_ms in [1_000, 3_000, 8_000] {
+            let mut network = Network::new(&[(20, 1)], get_delay_ms);
+            network.round_trip = Some(2 * network.get_delay(Uptime::ZERO));
+            network.link_bytes_per_ms = link_bytes_per_ms;
+            let outcomes = [(); 8].map(|()| network.run_turn());
+            let link_ms = outcomes[7].cost_ms as u64 * 50 * ENTRY_BYTES / link_bytes_per_ms;
+            assert!(
+                link_ms >= 450
+                    && outcomes[1..]
+                        .iter()
+                        .all(|outcome| outcome.lag_ms <= max_lag_ms),
+                "{link_bytes_per_ms}: {outcomes:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn link_that_becomes_slow_limits_blocks_only_while_it_is() {
     let mut network = Network::new(&[(20, 1)], |_| 1);
+    network.receive_other_block();
     network.link_bytes_per_ms = 3_000;
     let lags_ms = [(); 8].map(|()| network.run_turn().lag_ms);
-    assert!(
-        lags_ms[1..].iter().all(|lag_ms| *lag_ms <= 300),
-        "{lags_ms:?}"
-    );
+    assert!(lags_ms.iter().all(|lag_ms| *lag_ms <= 300), "{lags_ms:?}");
     network.link_bytes_per_ms = u64::MAX;
-    let costs_ms = [(); 8].map(|()| network.run_turn().cost_ms);
-    assert!(costs_ms[7] >= 449, "{costs_ms:?}");
+    let outcome = network.run_turn();
+    assert!(outcome.cost_ms >= 449, "{outcome:?}");
+}
+
+#[test]
+fn stall_in_one_turn_does_not_shrink_the_next_block() {
+    let mut network = Network::new(&[(20, 1)], |_| 110);
+    network.round_trip = Some(Duration::from_millis(220));
+    network.receive_other_block();
+    network.get_delay_ms = |time_ms| if time_ms == 0 { 110 } else { 3_000 };
+    network.run_turn();
+    network.get_delay_ms = |_| 110;
+    let outcome = network.run_turn();
+    assert!(outcome.cost_ms >= 449, "{outcome:?}");
+}
+
+/// All nodes replay equally fast, but leading is five times faster, and no report arrives in time.
+#[test]
+fn fast_leader_knows_the_replay_time_from_other_leaders_blocks() {
+    let mut network = Network::new(&[(20, 5)], |_| 400);
+    network.receive_other_block();
+    let outcome = network.run_turn();
+    assert!(
+        outcome.cost_ms >= 80 && outcome.lag_ms <= 130,
+        "{outcome:?}"
+    );
 }
 
 #[test]
@@ -245,44 +337,48 @@ fn node_is_slow_only_if_a_quorum_replays_twice_as_fast() {
 }
 
 #[test]
-fn limit_after_lost_views_lifts_within_one_turn_unless_the_links_are_slow() {
-    for (link_bytes_per_ms, min_cost_ms) in [(u64::MAX, 430), (300, 0)] {
-        let mut network = Network::new(&[(20, 1)], |_| 1);
-        network.link_bytes_per_ms = link_bytes_per_ms;
-        (0..9).for_each(|_| network.capacity.shared_link.record_lost_view());
-        let outcome = network.run_turn();
-        assert!(
-            outcome.cost_ms >= min_cost_ms && outcome.lag_ms <= 300,
-            "{outcome:?}"
-        );
-    }
-}
-
-#[test]
-fn certified_block_lifts_the_limit_of_a_producer_that_was_cut_off() {
-    let mut capacity = Capacity::default();
-    capacity.begin_stream(&["p1".parse().unwrap()], 1, Uptime::ZERO);
-    (0..9).for_each(|_| capacity.shared_link.record_lost_view());
-    assert_eq!(capacity.get_link_bytes(), link::MIN_LINK_BYTES);
-    capacity.shared_link.record_certified_block(|| 500_000);
-    capacity.shared_link.record_certified_block(|| 1_000);
-    assert_eq!(capacity.get_link_bytes(), 500_000);
+fn large_transaction_leaves_a_bounded_time_for_light_ones_only() {
+    let mut capacity = begin_stream(&["p1".parse().unwrap()], 1);
+    capacity.publish_stream(Uptime::ZERO);
+    let mut step = Step {
+        entry_count: 1,
+        byte_count: 500_000,
+        ..Step::default()
+    };
+    capacity.record_step(step);
+    let decision = loop {
+        match capacity.get_allowance(Uptime::ZERO, SLOT) {
+            StepDecision::Execute {
+                byte_count,
+                deliverable_bytes,
+                ..
+            } => {
+                assert_eq!(deliverable_bytes, byte_count);
+                step.byte_count += byte_count;
+            }
+            decision => break decision,
+        }
+        step.entry_count += 1;
+        capacity.record_step(step);
+    };
+    assert!(matches!(decision, StepDecision::Wait(_, BlockLimit::Link)));
+    assert!((520_000..=525_000).contains(&step.byte_count), "{step:?}");
 }
 
 #[test]
 fn long_transaction_leaves_a_bounded_time_for_light_ones() {
-    let (mut capacity, name) = (Capacity::default(), "p1".parse().unwrap());
-    capacity.begin_stream(&[name], 1, Uptime::ZERO);
+    let mut capacity = begin_stream(&["p1".parse().unwrap()], 1);
     capacity.publish_stream(Uptime::ZERO);
     let long_cost = Duration::from_millis(280);
     let mut step = Step {
         entry_count: 1,
         byte_count: 0,
+        billed_us: 0,
         cost: long_cost,
         end_time: Duration::from_millis(380),
     };
     capacity.record_step(step);
-    while let StepDecision::Execute(time) =
+    while let StepDecision::Execute { time, .. } =
         capacity.get_allowance(step.end_time, SLOT - step.end_time)
     {
         step.entry_count += 1;
@@ -294,10 +390,9 @@ fn long_transaction_leaves_a_bounded_time_for_light_ones() {
 
 #[test]
 fn draft_ends_at_the_allowed_lag() {
-    let (mut capacity, name) = (Capacity::default(), "p1".parse().unwrap());
-    capacity.begin_stream(&[name], 1, Uptime::ZERO);
+    let mut capacity = begin_stream(&["p1".parse().unwrap()], 1);
     let mut step = Step::default();
-    while let StepDecision::Execute(time) = capacity.get_allowance(step.end_time, SLOT) {
+    while let StepDecision::Execute { time, .. } = capacity.get_allowance(step.end_time, SLOT) {
         (step.entry_count, step.cost) = (step.entry_count + 1, step.cost + time);
         step.end_time += 10 * time;
         capacity.record_step(step);
@@ -317,8 +412,7 @@ fn allowed_lag_grows_with_the_round_trip_of_the_quorum_only() {
         ([None, Some(160), Some(160)], 0, 80),
         ([Some(0), Some(9_000), Some(9_000)], 0, 300),
     ] {
-        let mut capacity = Capacity::default();
-        capacity.begin_stream(&names, 2, Uptime::ZERO);
+        let mut capacity = begin_stream(&names, 2);
         capacity.record_round_trips(|name| {
             let index = names.iter().position(|other| other == name)?;
             round_trips_ms[index].map(Duration::from_millis)
@@ -327,10 +421,10 @@ fn allowed_lag_grows_with_the_round_trip_of_the_quorum_only() {
             let mut report = VoterReport::default();
             let elapsed = SLOT * 1_000 * slowdown;
             (report.replay_rate).record_replay(elapsed, 1_000 * SLOT.as_micros() as u64);
-            capacity.record_report(names[index], report);
+            capacity.record_report(names[index], report, Uptime::ZERO);
         }
         let mut step = Step::default();
-        while let StepDecision::Execute(time) = capacity.get_allowance(step.end_time, SLOT) {
+        while let StepDecision::Execute { time, .. } = capacity.get_allowance(step.end_time, SLOT) {
             (step.entry_count, step.cost) = (step.entry_count + 1, step.cost + time);
             capacity.record_step(step);
         }
@@ -361,33 +455,41 @@ fn distant_slow_quorum_lags_by_at_most_its_slack() {
 #[test]
 fn only_a_quorum_of_extreme_reports_limits_the_block() {
     let names = ["p1", "p2", "p3"].map(|name| name.parse().unwrap());
-    let mut capacity = Capacity::default();
-    capacity.begin_stream(&names, 2, Uptime::ZERO);
+    let mut capacity = begin_stream(&names, 2);
     capacity.publish_stream(Uptime::ZERO);
     capacity.record_step(Step {
         entry_count: 1,
         byte_count: 1,
+        billed_us: 1,
         cost: TICK,
         end_time: TICK,
     });
     let mut report: VoterReport = borsh::from_slice(&[0xff; 80]).unwrap();
     report.storage.byte_count = 0;
     report.progress.replayed_count = 0;
+    let throughput: Throughput =
+        borsh::from_slice(&[&[0; 8][..], &[1], &[0xff; 8], &[0; 8]].concat()).unwrap();
     let limits = [names[0], names[1]].map(|name| {
-        capacity.record_report(name, report);
-        let is_waiting = matches!(capacity.get_allowance(TICK, SLOT), StepDecision::Wait(_));
+        capacity.record_throughput(name, throughput);
+        capacity.record_report(name, report, TICK);
+        let decision = capacity.get_allowance(TICK, SLOT);
         (
-            is_waiting,
+            !matches!(
+                decision,
+                StepDecision::Execute {
+                    byte_count: 1..,
+                    ..
+                }
+            ),
             capacity.get_storage_budget().byte_count,
-            capacity.get_link_bytes(),
+            capacity.get_quorum_link_rate() > 0,
         )
     });
-    let (storage_bytes, link_bytes) = (storage::MIN_BYTE_COUNT, link::MIN_LINK_BYTES);
     assert_eq!(
         limits,
         [
-            (false, u64::MAX, u64::MAX),
-            (true, storage_bytes, link_bytes)
+            (false, u64::MAX, true),
+            (true, storage::MIN_BYTE_COUNT, false)
         ]
     );
 }

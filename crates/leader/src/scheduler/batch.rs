@@ -18,8 +18,6 @@ pub struct Candidate {
     pub transaction: SignedTransaction,
     /// The producer whose mempool holds it.
     pub holder: Name,
-    /// Whether it is a deployment whose sender has the right to deploy.
-    pub is_deployment: bool,
     /// Whether its holder has had it for several blocks.
     pub is_overdue: bool,
 }

@@ -72,12 +72,8 @@ pub struct RemainingBudget {
     pub used_share: f64,
     /// The fuel that the validity rules still allow.
     pub remaining_fuel: u64,
-    /// The bytes that the validity rules still allow.
+    /// The bytes that the validity rules and the links still allow.
     pub remaining_bytes: u64,
-    /// The size of the largest transaction that the links are expected to carry.
-    pub max_transaction_bytes: u64,
-    /// The same for a deployment.
-    pub max_deployment_bytes: u64,
 }
 
 /// The lanes, with the light one divided by [`CostClass`] and the uncharged one by the runs' limit.
@@ -413,23 +409,15 @@ impl Selector {
         )
         .filter(|_| !self.is_exhausted(share) && !self.is_awaiting_parent)?;
         let costs = self.ledger.read_costs();
-        let is_too_large = |candidate: &Candidate| {
-            let max_bytes = match candidate.is_deployment {
-                true => room.max_deployment_bytes,
-                false => room.max_transaction_bytes,
-            };
-            candidate.transaction.as_bytes().len() as u64 > max_bytes
-        };
         loop {
             let item = self.queues.items[queue as usize].pop_if(|item, _| {
                 let byte_count = item.candidate.transaction.as_bytes().len() as u64;
                 // A transaction that does not fit would close the block for the light lane too.
                 compute_byte_cost_ns(byte_count) / 1_000 <= limit.elapsed_us
                     && byte_count <= room.remaining_bytes / 3 * 2
-                    || is_too_large(&item.candidate)
             })?;
             let transaction = &item.candidate.transaction;
-            if is_too_large(&item.candidate) || costs.stall_debts.is_postponed(transaction) {
+            if costs.stall_debts.is_postponed(transaction) {
                 continue;
             }
             let forecast = costs.accounts.get_forecast(transaction);

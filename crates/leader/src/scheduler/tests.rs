@@ -19,8 +19,6 @@ const ROOM: RemainingBudget = RemainingBudget {
     used_share: 0.0,
     remaining_fuel: u64::MAX,
     remaining_bytes: u64::MAX,
-    max_transaction_bytes: u64::MAX,
-    max_deployment_bytes: u64::MAX,
 };
 
 struct Leader {
@@ -61,7 +59,6 @@ impl Leader {
             Candidate {
                 transaction: self.chain.sign_transaction(call),
                 holder: Name::SYSTEM,
-                is_deployment: false,
                 is_overdue,
             }
         };

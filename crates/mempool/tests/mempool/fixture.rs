@@ -108,9 +108,6 @@ pub struct TestNode {
     pub start_time: Duration,
     /// When the parent becomes final, from the start of a block.
     pub parent_finality_time: Duration,
-    /// The size of the largest transaction that the links carry.
-    pub max_transaction_bytes: u64,
-    pub max_deployment_bytes: u64,
     /// The simulated time.
     pub time_ns: Arc<AtomicU64>,
     producer_keys: ProducerKeys,
@@ -156,8 +153,6 @@ impl TestNode {
             arrival_ms: 20,
             start_time: Duration::ZERO,
             parent_finality_time: Duration::ZERO,
-            max_transaction_bytes: u64::MAX,
-            max_deployment_bytes: u64::MAX,
             time_ns: Arc::default(),
             producer_keys: derive_producer_keys("p0"),
             player_keys: (0..PLAYER_COUNT)
@@ -354,8 +349,6 @@ impl TestNode {
                 used_share: limits.compute_used_share(usage),
                 remaining_fuel: usage.remaining_fuel,
                 remaining_bytes: usage.remaining_bytes,
-                max_transaction_bytes: self.max_transaction_bytes,
-                max_deployment_bytes: self.max_deployment_bytes,
             };
             let is_ahead = |usage| limits.is_ahead_of_pace(usage, time_until_seal);
             let has_room = !builder.is_full() && !is_ahead(usage);

@@ -56,22 +56,6 @@ fn expensive_calls_are_offered_beside_a_backlog_of_cheap_ones() {
     );
 }
 
-#[test]
-fn transaction_that_the_links_cannot_carry_waits_and_blocks_no_smaller_one() {
-    let mut node = TestNode::new(MempoolConfig::default(), 6_000);
-    let calls = [(0, 300_000), (1, 20_000)].map(|(player, byte_count)| {
-        node.sign_modified(player, |body| {
-            (body.args, body.max_cpu_us) = (vec![0; byte_count], 200_000)
-        })
-    });
-    submit_pending(&node, &calls);
-    for (max_bytes, expected) in [(150_000, "pending"), (u64::MAX, "final")] {
-        node.max_transaction_bytes = max_bytes;
-        node.produce_block();
-        assert_eq!(node.submit_batch(&calls), [expected, "final"]);
-    }
-}
-
 /// Returns a node whose turns start late, after a slow run of `action`.
 fn create_distant_node(action: &str) -> TestNode {
     let mut node = create_slow_node(Rules::LATEST, 190);
@@ -126,24 +110,6 @@ fn slow_draw_within_the_default_limit_delays_no_other_draw_at_a_distant_leader()
     assert!(node.produce_block_with(&[]).1.voter_time > 2 * BUILD_TIME);
     submit_pending(&node, &node.sign_unlimited([0], "cheap_huge_draw"));
     assert_eq!(node.produce_block().entries.len(), 1);
-}
-
-#[test]
-fn only_a_permitted_deployment_passes_the_limit_of_the_links() {
-    let mut node = TestNode::with_genesis(MempoolConfig::default(), |genesis| {
-        genesis.accounts[0].can_deploy = true;
-    });
-    let action = meterchain_types::SystemAction::Deploy {
-        code: vec![0; 50_000],
-    };
-    let calls = [0, 1].map(|player| node.sign_system_action(player, &action, 200_000));
-    submit_pending(&node, &calls);
-    node.max_transaction_bytes = 40_000;
-    for (max_bytes, expected) in [(40_000, "pending"), (u64::MAX, "final")] {
-        node.max_deployment_bytes = max_bytes;
-        node.produce_block();
-        assert_eq!(node.submit_batch(&calls), [expected, "pending"]);
-    }
 }
 
 /// Every ten seconds, cheap calls prove the action of another contract, and one call of it stalls.

@@ -72,7 +72,7 @@ impl Forwarder {
                 let status = network_status.borrow_and_update().clone();
                 let wall_us = wall_clock.now_us();
                 pause = match self.send_pending(&progress, &status, admitted_count, wall_us) {
-                    true => timers.start(compute_forwarding_pause(wall_us, false)),
+                    true => timers.start(compute_forwarding_pause(wall_us)),
                     false => Timer::default(),
                 };
             }

@@ -152,7 +152,7 @@ impl LeaderSender {
 
     /// Refills the heavy quota and samples the round trips.
     fn begin_round(&mut self, progress: &Progress) {
-        let link_bytes = self.feedback.capacity.lock().shared_link.get_byte_count();
+        let link_bytes = self.feedback.measure_throughput().get_slot_bytes();
         (self.heavy_quota).refill(progress.epoch.producers.len(), link_bytes);
         let peers = self.mesh.list_peers(&progress.epoch);
         let mut round_trips =

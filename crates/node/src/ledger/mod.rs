@@ -17,14 +17,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meterchain_chain::{BlockError, BlockReplayer, Chain, ChainState, VerifiedEntries};
-use meterchain_consensus::{Channel, Event, SkipReason};
+use meterchain_consensus::{Channel, Event};
 use meterchain_mempool::Mempool;
 use meterchain_network::{Network, NetworkStatus};
 use meterchain_platform::{Clocks, NodeEvent, emit_event, report_progress};
 use meterchain_storage::HistoryStore;
 use meterchain_storage::snapshot::StagedSnapshot;
 use meterchain_types::timing::Now;
-use meterchain_types::{Block, Certificate, Hash, LocalFault, Name, get_encoded_length};
+use meterchain_types::{Block, Certificate, Hash, LocalFault, Name};
 use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{debug, warn};
 
@@ -206,7 +206,6 @@ impl Ledger {
             Event::Notarized { epoch, view, .. } => {
                 debug!(epoch, view, "saw a notarization");
                 self.fork_choice.record_notarization(Round { epoch, view });
-                (self.services.feedback.capacity.lock().shared_link).record_notarization();
             }
             Event::Nullified { epoch, view } => {
                 self.fork_choice.record_nullification(Round { epoch, view });
@@ -222,12 +221,6 @@ impl Ledger {
                     .send_replace(Some(Round { epoch, view }));
             }
             Event::TurnSkipped { producer, reason } => {
-                if matches!(
-                    reason,
-                    SkipReason::Silent | SkipReason::PeerVotes | SkipReason::Timeout
-                ) {
-                    (self.services.feedback.capacity.lock().shared_link).record_lost_view();
-                }
                 self.services
                     .metrics
                     .turns
@@ -564,10 +557,6 @@ impl Ledger {
     }
 
     async fn commit_final_blocks(&mut self, finalization: Finalization) {
-        if let Some((last, _)) = finalization.blocks.last() {
-            (self.services.feedback.capacity.lock().shared_link)
-                .record_certified_block(|| get_encoded_length(&last.block) as u64);
-        }
         for depth in finalization.abandoned_depths {
             self.services.metrics.record_fork_switch(depth);
         }

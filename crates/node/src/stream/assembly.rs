@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use meterchain_transport::{decompress_bytes, is_compressed};
 use meterchain_types::{Block, BlockEntry, Hash, SignedHeader, decode};
 
 use super::StreamEvent;
@@ -99,7 +100,14 @@ impl Assembly {
         if chunk.previous_digest != self.previous_digest {
             return None;
         }
-        let entries: Vec<BlockEntry> = decode(&chunk.entries).ok()?;
+        let mut bytes = chunk.entries;
+        // As a count of entries, the start of a compressed frame exceeds every block.
+        if is_compressed(&bytes) {
+            let max_bytes = self.remaining_bytes + bytes.len() as u64;
+            bytes = decompress_bytes(&bytes, max_bytes)?;
+            self.remaining_bytes = max_bytes - bytes.len() as u64;
+        }
+        let entries: Vec<BlockEntry> = decode(&bytes).ok()?;
         let offset = self.entries.len();
         self.entries.extend_from_slice(&entries);
         self.previous_digest = digest;
@@ -116,6 +124,8 @@ impl Assembly {
 mod tests {
     use meterchain_crypto::derive_devnet_key;
     use meterchain_testkit::TestChain;
+    use meterchain_transport::compress_bytes;
+    use meterchain_types::encode;
 
     use super::*;
     use crate::wire::ChunkSigner;
@@ -163,6 +173,24 @@ mod tests {
             .map(|index| deliver_chunk(&mut assembly, create_chunk(&block, index)));
         assert_eq!(offsets.concat(), [0, 1, 2]);
         assert_eq!(assembly.block(), Some(&block));
+    }
+
+    #[test]
+    fn compressed_chunks_count_with_their_full_size() {
+        let block = build_block();
+        let entries = encode(&vec![block.entries[0].clone(); 50]);
+        let position = StreamPosition::of_header(&block.header);
+        let (mut signer, key) = (
+            ChunkSigner::new(Hash::ZERO, position),
+            derive_devnet_key("p0"),
+        );
+        let mut assembly = Assembly::new(position, 0);
+        assembly.remaining_bytes = 3 * entries.len() as u64 - 1;
+        let offsets = [(); 3].map(|()| {
+            let chunk = signer.sign_encoded(compress_bytes(&entries), &key);
+            deliver_chunk(&mut assembly, chunk)
+        });
+        assert_eq!(offsets.concat(), [0, 50]);
     }
 
     #[test]

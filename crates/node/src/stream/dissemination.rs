@@ -5,17 +5,18 @@
 //! independent routes, neither of which is noticeably longer than the direct one. A leader without
 //! two such relays sends to the other regions itself or, if they are many, takes distant relays.
 //!
-//! A chunk with a large transaction or receipt is divided among all producers instead, since the copies that
-//! one relay sends would outlast the view on a thin link.
+//! A large chunk is divided into fragments instead, a quarter of them redundant, and each takes one such
+//! route. That survives the loss of a route with two thirds of the bytes, and all relays share them.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use meterchain_consensus::Channel;
-use meterchain_types::Name;
+use meterchain_types::{EpochConfig, Hash, Name, Rules};
 
+use super::fragments::sign_fragments;
 use crate::peers::Mesh;
-use crate::wire::{BlockMessage, Chunk, ChunkSigner, encode_message};
+use crate::wire::{BlockMessage, Chunk, encode_message};
 
 /// One of the routes may fail.
 const RELAY_COUNT: usize = 2;
@@ -24,12 +25,18 @@ const MIN_RELAYED_CHUNK_BYTES: usize = 4 << 10;
 /// A smaller chunk goes to each of many distant peers, since a distant relay would delay it. The
 /// chunks just before the seal are that small, unless the load is high.
 const MIN_DISTANTLY_RELAYED_CHUNK_BYTES: usize = 16 << 10;
-/// A chunk with a larger transaction or receipt is sent in fragments.
+/// A chunk with a larger transaction or receipt is sent in fragments even through distant relays, since
+/// the copies that one relay sends would outlast the view on a thin link.
 pub(super) const MAX_UNFRAGMENTED_TRANSACTION_BYTES: usize = 64 << 10;
 const MIN_FRAGMENT_BYTES: usize = 16 << 10;
 
 /// A peer, and the producers that it passes a chunk to.
 type Hop = (Name, Vec<Name>);
+
+/// Returns whether every node of `epoch` reads compressed chunks and recovery fragments.
+pub(super) fn has_coded_streams(epoch: &EpochConfig) -> bool {
+    epoch.protocol_version >= Rules::V5.version
+}
 
 /// Sends the leader's `chunk` towards all of its `peers`, and returns the encoded message.
 pub(super) fn broadcast_chunk(mesh: &Mesh, peers: &[Name], chunk: Chunk) -> Bytes {
@@ -69,36 +76,43 @@ pub(super) fn broadcast_chunk(mesh: &Mesh, peers: &[Name], chunk: Chunk) -> Byte
     message
 }
 
-/// Sends each fragment of the leader's `chunk` to two relays. Returns the message that repairs the
-/// chunk, or `None` if there are too few relays, and nothing was sent.
+/// Sends each fragment of the leader's `chunk` to one relay if it `is_coded`, and otherwise to two.
+/// Returns the message that repairs the chunk, or `None` if it is to be sent whole.
 pub(super) fn broadcast_fragments(
     mesh: &Mesh,
     peers: &[Name],
-    signer: &ChunkSigner,
+    chain_id: &Hash,
     chunk: &Chunk,
+    has_large_entry: bool,
+    is_coded: bool,
 ) -> Option<Bytes> {
-    let relays = mesh.list_prompt_peers(peers);
-    if peers.len() <= 2 * RELAY_COUNT || relays.len() <= RELAY_COUNT {
+    let max_count = chunk.entries.len() / MIN_FRAGMENT_BYTES;
+    if max_count < 2 || peers.len() <= 2 * RELAY_COUNT || !(is_coded || has_large_entry) {
         return None;
     }
-    let max_count = relays.len().min(chunk.entries.len() / MIN_FRAGMENT_BYTES);
-    let max_count = max_count.try_into().unwrap_or(u8::MAX);
-    let mut relays = relays
-        .into_iter()
-        .cycle()
-        .skip(chunk.index as usize * RELAY_COUNT);
-    for fragment in signer.sign_fragments(chunk, max_count, mesh.keys.signing_key()) {
-        let recipients = Vec::from_iter(relays.by_ref().take(RELAY_COUNT));
-        mesh.send_message(
-            Channel::Blocks,
-            &recipients,
-            &BlockMessage::Fragment(fragment),
-        );
+    let regions = mesh.sender.get_links().get_regions();
+    let mut relays = mesh.list_prompt_peers(peers);
+    if !has_large_entry {
+        relays.retain(|peer| regions.is_near(peer));
+    }
+    if relays.len() <= RELAY_COUNT {
+        return None;
+    }
+    let total_count = relays.len().min(max_count + usize::from(is_coded));
+    let key = mesh.keys.signing_key();
+    let fragments = sign_fragments(chain_id, chunk, total_count, is_coded, key);
+    let copy_count = if is_coded { 1 } else { RELAY_COUNT };
+    let first_rotation = chunk.index as usize * fragments.len() % relays.len();
+    let mut relays = relays.into_iter().cycle().skip(first_rotation);
+    for fragment in fragments {
+        let recipients = Vec::from_iter(relays.by_ref().take(copy_count));
+        let message = BlockMessage::Fragment(fragment);
+        mesh.send_message(Channel::Blocks, &recipients, &message);
     }
     Some(encode_message(&BlockMessage::RelayChunk(chunk.clone())))
 }
 
-/// Sends an encoded chunk towards `recipients`, on the route that `rotation` selects.
+/// Sends an encoded chunk or fragment towards `recipients`, on the route that `rotation` selects.
 pub(super) fn forward_chunk(mesh: &Mesh, recipients: &[Name], rotation: usize, message: &Bytes) {
     let hops = plan_hops(mesh, recipients, rotation..rotation + 1);
     send_hops(mesh, hops, message, message.clone());

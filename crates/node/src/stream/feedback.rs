@@ -6,9 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use meterchain_consensus::Channel;
 use meterchain_crypto::get_quorum;
-use meterchain_leader::capacity::{Capacity, StreamMeter, StreamProgress, VoterReport};
+use meterchain_leader::capacity::{Capacity, StreamMeter, StreamProgress, Throughput, VoterReport};
 use meterchain_platform::{NodeEvent, emit_event};
-use meterchain_types::{BlockEntry, Name, SignedTransaction};
+use meterchain_types::{BlockEntry, Name, get_encoded_length};
 use parking_lot::Mutex;
 use tracing::debug;
 
@@ -75,19 +75,15 @@ impl StreamFeedback {
                 voters.retain(|peer| *peer != name);
             }
         }
+        let throughput = self.measure_throughput();
         let mut capacity = self.capacity.lock();
-        capacity.begin_stream(&voters, required_count, stream.request_time);
+        capacity.begin_stream(&voters, required_count, stream.request_time, throughput);
         capacity.record_round_trips(|peer| mesh.status.get_round_trip(peer));
     }
 
-    /// Records that this node has sent or received `transactions` on the mesh.
-    pub fn record_transfer<'a>(&self, transactions: impl Iterator<Item = &'a SignedTransaction>) {
-        if let Some(byte_count) = transactions
-            .map(|transaction| transaction.as_bytes().len())
-            .max()
-        {
-            (self.capacity.lock().shared_link.large_entries).record_transfer(byte_count as u64);
-        }
+    /// Returns what this node has received and replayed of other leaders' recent streams.
+    pub fn measure_throughput(&self) -> Throughput {
+        Throughput::measure(self.meters.lock().values().map(|(_, meter)| meter))
     }
 
     /// Keeps a chunk for repairs.
@@ -110,14 +106,10 @@ impl StreamFeedback {
         offset: usize,
         entries: &[BlockEntry],
     ) {
-        let transactions = entries.iter().map(|entry| &entry.transaction);
-        self.record_transfer(transactions.clone());
-        let byte_count: usize = transactions
-            .map(|transaction| transaction.as_bytes().len())
-            .sum();
+        let (entry_count, byte_count) = (offset + entries.len(), get_encoded_length(entries));
+        let billed_us = sum_bills_us(entries);
         self.update_meter(mesh, leader, round, |meter, now| {
-            meter.add_received_bytes(byte_count as u64);
-            meter.record_arrival((offset + entries.len()) as u64, now)
+            meter.record_arrival(entry_count as u64, byte_count as u64, billed_us, now)
         });
     }
 
@@ -167,13 +159,18 @@ impl StreamFeedback {
             FlowMessage::ReportRequest => {
                 mesh.status
                     .record_build(Some(peer), round.epoch, round.view);
+                let throughput = FlowMessage::Throughput(self.measure_throughput());
+                send_flow_message(mesh, &[peer], round, throughput);
                 self.meters
                     .lock()
                     .insert(peer, (round, StreamMeter::new(now)));
                 self.update_meter(mesh, peer, round, |_, _| Some(StreamProgress::default()));
             }
             _ if round != stream.round => {}
-            FlowMessage::Report(report) => self.capacity.lock().record_report(peer, report),
+            FlowMessage::Report(report) => self.capacity.lock().record_report(peer, report, now),
+            FlowMessage::Throughput(throughput) => {
+                self.capacity.lock().record_throughput(peer, throughput)
+            }
             FlowMessage::Repair { indexes } => {
                 for index in indexes {
                     if let Some(chunk) = stream.chunks.get_mut(index as usize)
@@ -189,6 +186,12 @@ impl StreamFeedback {
             }
         }
     }
+}
+
+/// Returns the sum of the bills of `entries`, which need not be valid.
+pub(crate) fn sum_bills_us(entries: &[BlockEntry]) -> u64 {
+    let bills_us = entries.iter().map(|entry| entry.receipt.cpu_us);
+    bills_us.fold(0, u64::saturating_add)
 }
 
 fn send_flow_message(mesh: &Mesh, recipients: &[Name], round: Round, message: FlowMessage) {

@@ -8,7 +8,7 @@ mod publisher;
 mod receiver;
 mod sender;
 
-pub(crate) use feedback::StreamFeedback;
+pub(crate) use feedback::{StreamFeedback, sum_bills_us};
 pub(crate) use publisher::StreamPublisher;
 pub(crate) use receiver::{StreamEvent, StreamReceiver};
 pub(crate) use sender::StreamSender;

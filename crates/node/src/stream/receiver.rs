@@ -17,7 +17,7 @@ use tracing::debug;
 
 use super::StreamFeedback;
 use super::assembly::Assembly;
-use super::dissemination::forward_chunk;
+use super::dissemination::{forward_chunk, has_coded_streams};
 use crate::mailbox::{LedgerMailbox, LedgerMessage};
 use crate::peers::Mesh;
 use crate::progress::{Progress, VIEW_WINDOW};
@@ -121,7 +121,7 @@ impl StreamReceiver {
         let is_seal = matches!(message, Ok(BlockMessage::Seal { .. }));
         let accepted_round = match (message, peer) {
             (Ok(BlockMessage::Fragment(fragment)), Some(peer)) => {
-                if let Some(chunk) = self.accept_fragment(peer, fragment, bytes) {
+                if let Some(chunk) = self.accept_fragment(peer, fragment, route, bytes) {
                     self.handle_message(Some(peer), encode_message(&BlockMessage::Chunk(chunk)));
                 }
                 return;
@@ -240,13 +240,21 @@ impl StreamReceiver {
         }
     }
 
-    /// Asks the leaders for the chunks that are still missing.
+    /// Asks the leaders for the chunks that are still missing, of the streams that have not advanced.
+    /// The rest of one that has is in a queue, which the seal has overtaken and a repair would lengthen.
     fn request_repairs(&mut self) {
         let schedule = self.progress.borrow().schedule.clone();
         let now = self.feedback.timers.get_uptime();
+        let gaps = self.gaps.clone();
         self.gaps.retain(|(round, index)| {
-            (self.assemblies.get(round))
-                .is_none_or(|assembly| !assembly.fragments.is_arriving(*index, now))
+            let first_gap = gaps.iter().find(|gap| gap.0 == *round);
+            (self.assemblies.get(round)).is_none_or(|assembly| {
+                let first_index = assembly.list_missing_indexes().next();
+                first_index == first_gap.map(|gap| gap.1)
+                    && ![first_index.unwrap_or(*index), *index]
+                        .iter()
+                        .any(|index| assembly.fragments.is_arriving(*index, now))
+            })
         });
         for (round, assembly) in &self.assemblies {
             let indexes: Vec<u32> = (assembly.list_missing_indexes())
@@ -283,10 +291,7 @@ impl StreamReceiver {
         if let Some(mesh) = &self.mesh
             && (route.is_some() || peer == leader)
         {
-            let mut recipients = mesh.list_peers(&epoch);
-            recipients.retain(|name| {
-                Some(*name) != leader && route.as_ref().is_none_or(|route| route.contains(name))
-            });
+            let recipients = list_recipients(mesh, &epoch, leader, route);
             // The two relays of a chunk choose different producers in each region.
             let own_name = mesh.get_own_name(&epoch);
             let own_index =
@@ -302,28 +307,37 @@ impl StreamReceiver {
         false
     }
 
-    /// Passes `message`, which encodes `fragment`, on to all if `peer` is its leader. Returns the
-    /// chunk that it completes.
-    fn accept_fragment(&mut self, peer: Name, fragment: Fragment, message: Bytes) -> Option<Chunk> {
+    /// Passes `message`, which encodes `fragment`, on to the producers of its `route`, or to all if `peer`
+    /// is its leader. Returns the chunk that it completes.
+    fn accept_fragment(
+        &mut self,
+        peer: Name,
+        fragment: Fragment,
+        route: Option<Vec<Name>>,
+        message: Bytes,
+    ) -> Option<Chunk> {
         let (mesh, epoch) = (self.mesh.clone()?, self.progress.borrow().epoch.clone());
         let (round, now) = (fragment.position.round(), self.feedback.timers.get_uptime());
-        let is_from_leader = self.progress.borrow().schedule.get_leader(round.view)?.name == peer;
+        let leader = self.progress.borrow().schedule.get_leader(round.view)?.name;
+        let is_routed = peer == leader || route.is_some();
         if (self.assemblies.get(&round))
-            .is_some_and(|assembly| !assembly.fragments.needs_fragment(&fragment, is_from_leader))
+            .is_some_and(|assembly| !assembly.fragments.needs_fragment(&fragment, is_routed))
         {
             return None;
         }
         let digest = fragment.compute_digest(&self.chain_id);
         let assembly =
             self.get_authenticated_assembly(fragment.position, &digest, &fragment.signature)?;
-        if is_from_leader {
-            let mut recipients = mesh.list_peers(&epoch);
-            recipients.retain(|name| *name != peer);
-            mesh.sender.send(Channel::Blocks, &recipients, message);
+        if is_routed {
+            let recipients = list_recipients(&mesh, &epoch, Some(leader), route);
+            // The fragments of a chunk enter each region at different producers.
+            let rotation = fragment.chunk_index as usize + usize::from(fragment.index);
+            match has_coded_streams(&epoch) {
+                true => forward_chunk(&mesh, &recipients, rotation, &message),
+                false => mesh.sender.send(Channel::Blocks, &recipients, message),
+            }
         }
-        assembly
-            .fragments
-            .add_fragment(fragment, is_from_leader, now)
+        assembly.fragments.add_fragment(fragment, is_routed, now)
     }
 
     fn accept_chunk(&mut self, chunk: Chunk) -> Option<Round> {
@@ -423,4 +437,18 @@ impl StreamReceiver {
         }
         self.network.publish_final(&blocks);
     }
+}
+
+/// Returns the peers of `route`, or else all, without `leader`.
+fn list_recipients(
+    mesh: &Mesh,
+    epoch: &EpochConfig,
+    leader: Option<Name>,
+    route: Option<Vec<Name>>,
+) -> Vec<Name> {
+    let mut recipients = mesh.list_peers(epoch);
+    recipients.retain(|name| {
+        Some(*name) != leader && route.as_ref().is_none_or(|route| route.contains(name))
+    });
+    recipients
 }

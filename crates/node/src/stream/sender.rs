@@ -5,15 +5,24 @@ use std::sync::Arc;
 use meterchain_consensus::Channel;
 use meterchain_network::Network;
 use meterchain_platform::{NodeEvent, emit_event};
-use meterchain_types::{BlockEntry, Name, SignedHeader, encode, get_encoded_length};
+use meterchain_transport::compress_bytes;
+use meterchain_types::{
+    BlockEntry, EpochConfig, Hash, Name, SignedHeader, encode, get_encoded_length,
+};
 use tracing::debug;
 
 use super::StreamFeedback;
 use super::dissemination::{
-    MAX_UNFRAGMENTED_TRANSACTION_BYTES, broadcast_chunk, broadcast_fragments,
+    MAX_UNFRAGMENTED_TRANSACTION_BYTES, broadcast_chunk, broadcast_fragments, has_coded_streams,
 };
 use crate::peers::Mesh;
-use crate::wire::{BlockMessage, Chunk, ChunkSigner, Round, encode_message};
+use crate::wire::{BlockMessage, Chunk, ChunkSigner, Round, StreamPosition, encode_message};
+
+/// Fewer entries have too little in common to save a packet.
+const MIN_COMPRESSED_ENTRY_COUNT: usize = 16;
+/// Ordinary entries shrink by a steady factor. Larger ones are not compressed, so that the bytes of
+/// a block still predict its time on the links.
+const MAX_COMPRESSED_ENTRY_BYTES: usize = 512;
 
 /// The contents of one chunk.
 pub(super) struct EncodedEntries {
@@ -46,10 +55,12 @@ struct OutgoingChunk {
 
 /// One block's outgoing stream. Nothing is sent before [`Self::release_chunks`].
 pub(crate) struct StreamSender {
+    chain_id: Hash,
     round: Round,
     signer: ChunkSigner,
     mesh: Mesh,
     peers: Vec<Name>,
+    is_coded: bool,
     network: Network,
     feedback: StreamFeedback,
     withheld_chunks: Option<Vec<OutgoingChunk>>,
@@ -57,18 +68,20 @@ pub(crate) struct StreamSender {
 
 impl StreamSender {
     pub fn new(
-        round: Round,
-        signer: ChunkSigner,
+        chain_id: Hash,
+        position: StreamPosition,
         mesh: Mesh,
-        peers: Vec<Name>,
+        epoch: &EpochConfig,
         network: Network,
         feedback: StreamFeedback,
     ) -> Self {
         Self {
-            round,
-            signer,
+            chain_id,
+            round: position.round(),
+            signer: ChunkSigner::new(chain_id, position),
+            peers: mesh.list_peers(epoch),
+            is_coded: has_coded_streams(epoch),
             mesh,
-            peers,
             network,
             feedback,
             withheld_chunks: Some(Vec::new()),
@@ -100,8 +113,15 @@ impl StreamSender {
     }
 
     pub(super) fn append_chunk(&mut self, entries: EncodedEntries) {
+        let (mut bytes, entry_count) = (entries.bytes, entries.receipt_lengths.len());
+        if self.is_coded
+            && entry_count >= MIN_COMPRESSED_ENTRY_COUNT
+            && bytes.len() <= entry_count * MAX_COMPRESSED_ENTRY_BYTES
+        {
+            bytes = std::cmp::min_by_key(compress_bytes(&bytes), bytes, Vec::len);
+        }
         let chunk = OutgoingChunk {
-            chunk: (self.signer).sign_encoded(entries.bytes, self.mesh.keys.signing_key()),
+            chunk: (self.signer).sign_encoded(bytes, self.mesh.keys.signing_key()),
             has_large_entry: entries.has_large_entry,
             receipt_lengths: entries.receipt_lengths,
         };
@@ -119,10 +139,15 @@ impl StreamSender {
         } = outgoing;
         let (Round { epoch, view }, index) = (self.round, chunk.index);
         let (mesh, peers) = (&self.mesh, &self.peers);
-        let message = has_large_entry
-            .then(|| broadcast_fragments(mesh, peers, &self.signer, &chunk))
-            .flatten()
-            .unwrap_or_else(|| broadcast_chunk(mesh, peers, chunk));
+        let message = broadcast_fragments(
+            mesh,
+            peers,
+            &self.chain_id,
+            &chunk,
+            has_large_entry,
+            self.is_coded,
+        )
+        .unwrap_or_else(|| broadcast_chunk(mesh, peers, chunk));
         debug!(
             epoch,
             view,

@@ -131,8 +131,7 @@ fn large_calls_cost_no_slot_at_20_mbit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: long, thin links are not paced")]
-fn known_issue_backlog_drains_on_links_that_are_both_thin_and_long() {
+fn backlog_drains_on_links_that_are_both_thin_and_long() {
     let mut scenario = Scenario::new(1, 7, 30_000);
     scenario.transfers_per_second = 1_000;
     for fault in [
@@ -146,8 +145,5 @@ fn known_issue_backlog_drains_on_links_that_are_both_thin_and_long() {
     scenario.add_fault(8_000, 4_000, 0..3, Fault::Pause);
     let missed_count = run_checked(&scenario).get_count("chain.missed_slots");
     // The pause itself takes 8 slots.
-    assert!(
-        missed_count <= 14,
-        "known issue: long, thin links are not paced: {missed_count} missed slots"
-    );
+    assert!(missed_count <= 14, "{missed_count} missed slots");
 }

@@ -1,6 +1,8 @@
-//! Divides a message into Reed-Solomon shards, and restores it from any sufficient subset.
+//! Divides a message into shards that fit a datagram, and collects them.
 
 use std::collections::BTreeMap;
+
+use crate::erasure_code::{self, compute_shard_bytes, decode_shards};
 
 /// With all headers, a shard fits in an IPv6 packet of 1,400 bytes, which passes through most tunnels.
 pub(super) const MAX_SHARD_BYTES: usize = 1_280;
@@ -23,8 +25,7 @@ impl Layout {
             message_bytes,
             original_count,
             recovery_count: 1 + original_count / ORIGINALS_PER_RECOVERY_SHARD,
-            // The codec requires an even size above zero.
-            shard_bytes: (message_bytes.div_ceil(original_count).max(1)).next_multiple_of(2),
+            shard_bytes: compute_shard_bytes(message_bytes, original_count),
         }
     }
 }
@@ -32,32 +33,7 @@ impl Layout {
 /// Returns the concatenated shards of `message`, the original ones first, and the size of each.
 pub(super) fn encode_shards(message: &[u8]) -> (Vec<u8>, usize) {
     let layout = Layout::new(message.len());
-    let shard_count = layout.original_count + layout.recovery_count;
-    let mut shards = Vec::with_capacity(shard_count * layout.shard_bytes);
-    shards.extend_from_slice(message);
-    shards.resize(layout.original_count * layout.shard_bytes, 0);
-    if layout.recovery_count == 1 {
-        let parity = compute_parity(shards.chunks(layout.shard_bytes), layout.shard_bytes);
-        shards.extend(parity);
-    } else {
-        let originals = shards.chunks(layout.shard_bytes);
-        let recovery =
-            reed_solomon_simd::encode(layout.original_count, layout.recovery_count, originals);
-        for shard in recovery.expect("the layout is within the codec's limits") {
-            shards.extend_from_slice(&shard);
-        }
-    }
-    (shards, layout.shard_bytes)
-}
-
-/// A single recovery shard is the XOR of the originals. Reed-Solomon decoding has a fixed cost, with
-/// which a peer could occupy a core by sending small messages.
-fn compute_parity<'a>(shards: impl Iterator<Item = &'a [u8]>, shard_bytes: usize) -> Vec<u8> {
-    let mut parity = vec![0; shard_bytes];
-    for shard in shards {
-        std::iter::zip(&mut parity, shard).for_each(|(sum, byte)| *sum ^= byte);
-    }
-    parity
+    erasure_code::encode_shards(message, layout.original_count, layout.recovery_count)
 }
 
 /// The shards of one message that have arrived.
@@ -87,30 +63,9 @@ impl ShardSet {
         self.shards.len() >= layout.original_count
     }
 
-    pub fn decode_message(mut self) -> Option<Vec<u8>> {
-        let (layout, original_count) = (self.layout, self.layout.original_count);
-        let recovery = self.shards.split_off(&original_count);
-        if layout.recovery_count == 1 {
-            if let Some(index) = (0..original_count).find(|index| !self.shards.contains_key(index))
-            {
-                let shards = self.shards.values().chain(recovery.values());
-                let restored = compute_parity(shards.map(Vec::as_slice), layout.shard_bytes);
-                self.shards.insert(index, restored);
-            }
-        } else if !recovery.is_empty() {
-            let originals = self.shards.iter().map(|(index, shard)| (*index, shard));
-            let recovery = recovery
-                .iter()
-                .map(|(index, shard)| (index - original_count, shard));
-            let restored = reed_solomon_simd::decode(
-                original_count,
-                layout.recovery_count,
-                originals,
-                recovery,
-            );
-            self.shards.extend(restored.ok()?);
-        }
-        let mut message = Vec::from_iter(self.shards.into_values()).concat();
+    pub fn decode_message(self) -> Option<Vec<u8>> {
+        let layout = self.layout;
+        let mut message = decode_shards(self.shards, layout.original_count, layout.recovery_count)?;
         message.truncate(layout.message_bytes);
         Some(message)
     }

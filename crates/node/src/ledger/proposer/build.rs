@@ -17,16 +17,15 @@ use crate::forwarding::TransactionSource;
 use crate::ledger::fork_choice::ForkChoice;
 use crate::ledger::{LedgerServices, ViewTracker};
 use crate::peers::Mesh;
-use crate::stream::{StreamFeedback, StreamPublisher, StreamSender};
+use crate::stream::{StreamFeedback, StreamPublisher, StreamSender, sum_bills_us};
 use crate::timer::{TimerSource, Uptime};
-use crate::wire::{ChunkSigner, Round, StreamPosition};
+use crate::wire::{Round, StreamPosition};
 
 /// The blocks that one certificate makes final reach a lagging node in one response of limited size.
 const MAX_PENDING_BYTES: usize = 64 << 20;
 
 pub(in crate::ledger) struct Build {
     round: Round,
-    slot: u64,
     parent_height: u64,
     fuel_per_slot: u64,
     builder: BlockBuilder,
@@ -47,6 +46,8 @@ pub(in crate::ledger) struct Build {
     wait_reason: Option<BlockLimit>,
     /// The size of the entries at which the links end the current step.
     step_end_bytes: u64,
+    /// What the links deliver by the seal, as of the current step.
+    deliverable_bytes: u64,
     /// Whether the last step ended with transactions waiting.
     has_backlog: bool,
     /// When a step last left none.
@@ -84,10 +85,10 @@ impl Build {
         services.feedback.begin_stream(mesh, round, &peers);
         services.inbox.open_round(round, own_name, parent);
         services.publisher.begin_stream(StreamSender::new(
-            round,
-            ChunkSigner::new(services.chain.id(), position),
+            services.chain.id(),
+            position,
             mesh.clone(),
-            peers,
+            &parent.epoch,
             services.network.clone(),
             services.feedback.clone(),
         ));
@@ -97,7 +98,6 @@ impl Build {
         (source.scheduler).set_threads(thread_count, services.chain.verifier().get_workers());
         Ok(Self {
             round,
-            slot,
             limits: SizeLimits::new(builder.get_usage()),
             parent_height: parent.header.height,
             fuel_per_slot: parent.epoch.parameters.fuel_per_slot,
@@ -113,6 +113,7 @@ impl Build {
             execution_time: Duration::ZERO,
             wait_reason: None,
             step_end_bytes: 0,
+            deliverable_bytes: 0,
             has_backlog: false,
             drain_time: Uptime::ZERO,
             is_closed: false,
@@ -144,28 +145,27 @@ impl Build {
     pub fn execute_step(&mut self, seal_time: Uptime) -> Result<Uptime, LocalFault> {
         let start_time = self.timers.get_uptime();
         let time_until_seal = seal_time.saturating_sub(start_time);
-        let (allowance, free_bytes) = {
+        let allowance = {
             let capacity = self.feedback.capacity.lock();
             self.limits.update(&capacity);
-            (
-                capacity.get_allowance(start_time, time_until_seal),
-                capacity.count_free_link_bytes(self.slot, start_time, time_until_seal),
-            )
+            capacity.get_allowance(start_time, time_until_seal)
         };
-        let end_time = match allowance {
-            StepDecision::Execute(time) => {
-                start_time + time.min(time_until_seal.max(STEP_TIME / 2))
+        let time = match allowance {
+            StepDecision::Execute {
+                time,
+                byte_count,
+                deliverable_bytes,
+            } => {
+                self.step_end_bytes = self.totals.byte_count.saturating_add(byte_count);
+                self.deliverable_bytes = deliverable_bytes;
+                time
             }
-            StepDecision::Wait(time) => {
-                self.wait_reason = Some(BlockLimit::Replay);
+            StepDecision::Wait(time, reason) => {
+                self.wait_reason = Some(reason);
                 return Ok(start_time + time);
             }
         };
-        if free_bytes == 0 {
-            self.wait_reason = Some(BlockLimit::Link);
-            return Ok(start_time + STEP_TIME / 4);
-        }
-        self.step_end_bytes = self.totals.byte_count.saturating_add(free_bytes);
+        let end_time = start_time + time.min(time_until_seal.max(STEP_TIME / 2));
         self.has_backlog = false;
         if !self.is_full()
             && (self.limits).is_ahead_of_pace(self.builder.get_usage(), time_until_seal)
@@ -184,7 +184,6 @@ impl Build {
         }
         let entries = &self.builder.get_entries()[self.totals.entry_count as usize..];
         self.stream.send_entries(entries);
-        (self.feedback).record_transfer(entries.iter().map(|entry| &entry.transaction));
         self.source.answer_holders();
         self.limit_unhashed_writes(seal_time)?;
         self.record_step(start_time);
@@ -200,14 +199,13 @@ impl Build {
 
     /// Tells the capacity estimate about the entries of the step that began at `start_time`.
     fn record_step(&mut self, start_time: Uptime) {
-        let (entry_count, end_time) = (
-            self.builder.get_entries().len() as u64,
-            self.timers.get_uptime(),
-        );
-        if entry_count > self.totals.entry_count {
+        let (entries, end_time) = (self.builder.get_entries(), self.timers.get_uptime());
+        let new_entries = &entries[self.totals.entry_count as usize..];
+        if !new_entries.is_empty() {
             self.totals = Step {
-                entry_count,
+                entry_count: entries.len() as u64,
                 byte_count: self.limits.get_used_bytes(self.builder.get_usage()),
+                billed_us: self.totals.billed_us + sum_bills_us(new_entries),
                 cost: self.totals.cost + (end_time - start_time),
                 end_time,
             };
@@ -254,9 +252,7 @@ impl Build {
             is_parent_final: self.mempool.get_final_height() >= self.parent_height,
             used_share: self.limits.compute_used_share(usage),
             remaining_fuel: usage.remaining_fuel,
-            remaining_bytes: usage.remaining_bytes,
-            max_transaction_bytes: self.limits.max_transaction_bytes,
-            max_deployment_bytes: self.limits.max_deployment_bytes,
+            remaining_bytes: usage.remaining_bytes.min(self.deliverable_bytes),
         };
         let Some(batch) = self.source.scheduler.take_batch(&room) else {
             return Ok(false);
@@ -315,9 +311,15 @@ impl Build {
         let (block, state) = self.builder.seal()?;
         self.stream.send_seal(block.header.clone());
         self.source.inbox.close_round(self.round);
-        let slowdown = self.feedback.capacity.lock().get_quorum_slowdown();
+        let (slowdown, link_rate) = {
+            let capacity = self.feedback.capacity.lock();
+            (
+                capacity.get_quorum_slowdown(),
+                capacity.get_quorum_link_rate(),
+            )
+        };
         let (view, entry_count) = (self.round.view, block.entries.len());
-        debug!(height = block.header.height, view, entry_count, ?limit, ?self.execution_time, slowdown, "sealed a block");
+        debug!(height = block.header.height, view, entry_count, ?limit, ?self.execution_time, slowdown, link_rate, "sealed a block");
         (services.metrics.turns).record_led_block(limit, self.execution_time, slowdown);
         // Such a block is on time, so no voter objects, yet what it leaves out waits for a slot.
         if limit == BlockLimit::Execution
