@@ -130,6 +130,27 @@ tests:
               summary: The chain cannot lose another producer.
   - interval: 30s
     input_series:
+      - series: meterchain_region_loss_margin{job="meterchain",instance="healthy"}
+        values: 0x20
+      - series: meterchain_regions{job="meterchain",instance="healthy"}
+        values: 4x20
+      - series: meterchain_region_loss_margin{job="meterchain",instance="local"}
+        values: -15x20
+      - series: meterchain_regions{job="meterchain",instance="local"}
+        values: 1x20
+      - series: meterchain_region_loss_margin{job="meterchain",instance="faulty"}
+        values: -1x20
+      - series: meterchain_regions{job="meterchain",instance="faulty"}
+        values: 3x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainRegionLossWouldHalt
+        exp_alerts:
+          - exp_labels: { severity: warning, job: meterchain, instance: faulty }
+            exp_annotations:
+              summary: The chain would halt if its largest region were lost.
+  - interval: 30s
+    input_series:
       - series: meterchain_gated{job="meterchain",instance="healthy"}
         values: 1 0x19
       - series: meterchain_gated{job="meterchain",instance="faulty"}

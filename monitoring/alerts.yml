@@ -45,6 +45,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The chain cannot lose another producer.
+      - alert: MeterchainRegionLossWouldHalt
+        expr: meterchain_region_loss_margin < 0 and meterchain_regions > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The chain would halt if its largest region were lost.
       - alert: MeterchainProducerGated
         expr: meterchain_gated == 1
         for: 2m

@@ -36,6 +36,6 @@ pub use config::ApiConfig;
 pub use health::{SyncPhase, SyncReport};
 pub use http::routes::check_cors_origins;
 pub use http::tls::check_tls_files;
-pub use meterchain_models::{ReachablePeers, SkippedProducer};
+pub use meterchain_models::{PeerProbe, ReachablePeers, SkippedProducer};
 pub use services::{Services, SnapshotQuery};
 pub use trusted_proxies::{TrustedProxy, X_FORWARDED_FOR, find_client_address};

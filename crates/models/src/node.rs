@@ -67,6 +67,21 @@ pub struct ReachablePeers {
     /// null for another program. A peer without a shared network key is absent.
     #[schema(value_type = BTreeMap<String, Option<String>>)]
     pub keys: BTreeMap<String, Option<PublicKey>>,
+    /// The probes that a producer has answered, by the peer's name. Release 0.4.0 omits them.
+    #[serde(default)]
+    pub probes: BTreeMap<String, PeerProbe>,
+    /// The active producers of the current epoch, grouped by their round trips. Only they know this.
+    #[serde(default)]
+    pub regions: Vec<Vec<String>>,
+}
+
+/// The timing of the probes of one peer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PeerProbe {
+    /// The time since the latest one began.
+    pub age_ms: u64,
+    /// The shortest round trip of the last minute.
+    pub round_trip_ms: u64,
 }
 
 /// A producer whose turns are being skipped.

@@ -28,7 +28,7 @@ use crate::genesis_summary::GenesisSummary;
 use crate::import::run_on_worker_stack;
 use crate::lineage::store_pending_lineage;
 use crate::network_keys::watch_network_keys;
-use crate::peer_probe::start_peer_probes;
+use crate::peer_probe::PeerProbes;
 use crate::preflight::check_config;
 use crate::signals::{catch_hangups, handle_signals, is_terminating};
 
@@ -188,7 +188,8 @@ async fn serve_node(
     let (metrics, refusal_metrics) = (node.metrics.clone(), node.metrics.clone());
     let (snapshots, turn_metrics) = (node.snapshots.clone(), node.metrics.clone());
     let reachable_peers =
-        (config.producer.as_ref()).map(|producer| start_peer_probes(producer, &network_keys));
+        (config.producer.as_ref()).map(|producer| PeerProbes::start(producer, &network_keys));
+    let region_metrics = node.metrics.clone();
     let services = Services {
         read_snapshot: Arc::new(move |query| Box::pin(snapshots.clone().answer_query(query))),
         chain: node.chain.clone(),
@@ -201,7 +202,13 @@ async fn serve_node(
         render_metrics: Arc::new(move || metrics.render_text()),
         record_refusal: Arc::new(move |code| refusal_metrics.record_refusal(code)),
         list_skipped_producers: Arc::new(move || turn_metrics.list_skipped_producers()),
-        list_reachable_peers: Arc::new(move || Some(reachable_peers.as_ref()?.lock().clone())),
+        list_reachable_peers: Arc::new(move || {
+            Some(
+                reachable_peers
+                    .as_ref()?
+                    .describe_peers(region_metrics.list_regions()),
+            )
+        }),
         producer_key,
         is_devnet,
     };

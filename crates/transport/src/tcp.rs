@@ -5,13 +5,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use commonware_runtime::{Error, IoBufs, Listener, Sink, Stream};
-use meterchain_platform::injected_faults::REGION_LINKS;
+use meterchain_platform::injected_faults::{REGION_LINKS, RegionLink};
 use meterchain_types::Hash;
 use socket2::SockRef;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::NetworkKeys;
 
@@ -92,29 +92,44 @@ pub async fn dial_socket(address: SocketAddr) -> std::io::Result<(SocketSink, So
     Ok(split_stream(timeout(CONNECT_TIMEOUT, connecting).await??))
 }
 
-/// Returns the producer key of the listener at `address`, or `None` if it accepts the connection and
-/// gives no reply. Fails if it has none of `network_keys`. The reply reveals a mistake, but proves nothing.
+/// What [`probe_listener`] has received. It reveals a mistake, but proves nothing.
+pub struct ProbeAnswer {
+    /// The listener's producer key.
+    pub producer_key: [u8; 32],
+    /// The time from the request to the reply.
+    pub round_trip: Duration,
+    tags: Vec<[u8; 32]>,
+}
+
+impl ProbeAnswer {
+    /// Returns whether the listener had one of the current `network_keys`.
+    pub fn shares_key(&self, network_keys: &NetworkKeys) -> bool {
+        let expected_tags = compute_probe_tags(network_keys, &self.producer_key);
+        expected_tags.iter().any(|tag| self.tags.contains(&tag.0))
+    }
+}
+
+/// Returns the answer of the listener at `address`, or `None` if it accepts the connection and gives
+/// no reply.
 pub async fn probe_listener(
     address: &str,
-    network_keys: &NetworkKeys,
     step_timeout: Duration,
-) -> std::io::Result<Option<[u8; 32]>> {
+) -> std::io::Result<Option<ProbeAnswer>> {
     let mut stream = timeout(step_timeout, TcpStream::connect(address)).await??;
-    let (mut producer_key, mut tags) = ([0; 32], Vec::new());
+    let (mut producer_key, mut tags, start_time) = ([0; 32], Vec::new(), Instant::now());
     let exchange = async {
+        sleep(2 * RegionLink::find(stream.peer_addr()?.ip()).get_delay()).await;
         stream.write_all(PROBE_REQUEST).await?;
         stream.read_exact(&mut producer_key).await?;
         tags.resize(stream.read_u8().await?.into(), [0; 32]);
         stream.read_exact(tags.as_flattened_mut()).await
     };
-    if !matches!(timeout(step_timeout, exchange).await, Ok(Ok(_))) {
-        return Ok(None);
-    }
-    let expected_tags = compute_probe_tags(network_keys, &producer_key);
-    match expected_tags.iter().any(|tag| tags.contains(&tag.0)) {
-        true => Ok(Some(producer_key)),
-        false => Err(std::io::ErrorKind::PermissionDenied.into()),
-    }
+    let has_reply = matches!(timeout(step_timeout, exchange).await, Ok(Ok(_)));
+    Ok(has_reply.then(|| ProbeAnswer {
+        producer_key,
+        round_trip: start_time.elapsed(),
+        tags,
+    }))
 }
 
 /// Fails if the connection is a probe, after it has sent `reply`.

@@ -713,6 +713,19 @@ export interface components {
       /** Format: uint64 */
       min_transaction_cpu_us: number;
     };
+    /** @description The timing of the probes of one peer. */
+    PeerProbe: {
+      /**
+       * Format: uint64
+       * @description The time since the latest one began.
+       */
+      age_ms: number;
+      /**
+       * Format: uint64
+       * @description The shortest round trip of the last minute.
+       */
+      round_trip_ms: number;
+    };
     /** @description A voting node. */
     Producer: {
       name: components["schemas"]["Name"];
@@ -769,6 +782,12 @@ export interface components {
       keys: {
         [key: string]: string | null;
       };
+      /** @description The probes that a producer has answered, by the peer's name. Release 0.4.0 omits them. */
+      probes?: {
+        [key: string]: components["schemas"]["PeerProbe"];
+      };
+      /** @description The active producers of the current epoch, grouped by their round trips. Only they know this. */
+      regions?: string[][];
     };
     /** @description The response of `GET /health/ready`. */
     Readiness: {

@@ -10,6 +10,7 @@ use meterchain_crypto::get_quorum;
 use meterchain_types::{Name, PROTOCOL_VERSION, Producer};
 use tokio::time::{Instant, sleep};
 
+use super::regions::warn_about_regions;
 use crate::options::Network;
 
 const STATUS_CONCURRENCY: usize = 32;
@@ -18,10 +19,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(30);
 /// Blocks that can be final after their producer has stopped.
 const IN_FLIGHT_BLOCK_COUNT: u64 = 2;
-/// A producer that makes no block in this many rotations counts as stopped.
+/// A producer that signs no block or certificate in this many rotations counts as stopped.
 const ROTATION_COUNT: u64 = 3;
 /// Within this time, a node probes each of its peers at least once.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The age of a probe at most, for a node of release 0.4.0, which does not report it.
+const MAX_PROBE_AGE: Duration = Duration::from_secs(7);
+/// Within this time, a node follows a change of its network keys.
+const KEY_RELOAD_TIME: Duration = Duration::from_secs(1);
 
 /// Returns the current epoch, or fails if `activation_height` has passed. The chain would then
 /// activate the change at once.
@@ -54,10 +59,12 @@ pub async fn check_producers(
         && producers
             .iter()
             .all(|producer| chain.producers.contains(producer));
+    let probe_start_time = Instant::now() + KEY_RELOAD_TIME;
+    let nodes = list_statuses(network).await;
     if is_same_set && !is_upgrade {
+        warn_about_regions(&nodes, producers);
         return Ok(());
     }
-    let nodes = list_statuses(network).await;
     let is_capable = |status: &NodeStatus| status.max_protocol_version >= protocol_version;
     let outdated = nodes.iter().filter(|(_, status)| !is_capable(status));
     let outdated_urls = Vec::from_iter(outdated.map(|(url, _)| *url));
@@ -89,11 +96,13 @@ pub async fn check_producers(
     let mut working_count = added.len() + retained.len();
     if working_count >= quorum {
         let mut retained_names = BTreeSet::from_iter(retained.iter().map(|producer| producer.name));
-        let mut mesh = PlannedMesh::new(&nodes, &added, &retained);
-        let deadline = Instant::now() + PROBE_TIMEOUT;
-        while mesh.count_connected(&retained_names) < quorum && Instant::now() < deadline {
+        let mut mesh = PlannedMesh::new(&[], &added, &retained, Duration::ZERO);
+        let deadline = probe_start_time + PROBE_TIMEOUT;
+        // Every link is awaited, because only the missing ones are reported.
+        while !mesh.missing_links.is_empty() && Instant::now() < deadline {
             sleep(POLL_INTERVAL).await;
-            mesh = PlannedMesh::new(&list_statuses(network).await, &added, &retained);
+            let max_age = probe_start_time.elapsed();
+            mesh = PlannedMesh::new(&list_statuses(network).await, &added, &retained, max_age);
         }
         failures.extend(mesh.missing_links.iter().map(|[name, peer]| {
             format!(
@@ -104,8 +113,11 @@ pub async fn check_producers(
         if is_quorum(&retained_names) {
             let observed = observe_producers(network, chain, &retained_names, is_quorum).await?;
             let silent = (retained_names.difference(&observed)).filter(|_| !is_quorum(&observed));
-            failures
-                .extend(silent.map(|name| format!("{name}: it made no block during the check")));
+            failures.extend(
+                silent.map(|name| {
+                    format!("{name}: it signed no block or certificate during the check")
+                }),
+            );
             retained_names = observed;
         }
         working_count = mesh.count_connected(&retained_names);
@@ -116,6 +128,8 @@ pub async fn check_producers(
         producers.len(),
         failures.join("\n  ")
     );
+    // By now each new producer has probed its peers.
+    warn_about_regions(&list_statuses(network).await, producers);
     for failure in failures {
         tracing::warn!("the quorum does not count producer {failure}");
     }
@@ -131,12 +145,23 @@ struct PlannedMesh {
 }
 
 impl PlannedMesh {
-    fn new(nodes: &[(&str, NodeStatus)], added: &[&Producer], retained: &[&Producer]) -> Self {
+    /// A probe counts only below `max_age`, because an earlier one can precede a change of network keys.
+    fn new(
+        nodes: &[(&str, NodeStatus)],
+        added: &[&Producer],
+        retained: &[&Producer],
+        max_age: Duration,
+    ) -> Self {
         let can_dial = |source: &Producer, target: &Producer| {
             (nodes.iter().map(|(_, status)| status))
                 .filter(|status| status.producer_key == Some(source.public_key))
                 .filter_map(|status| status.reachable_peers.as_ref())
-                .any(|peers| peers.keys.get(target.name.as_str()) == Some(&Some(target.public_key)))
+                .any(|peers| {
+                    let name = target.name.as_str();
+                    let age = (peers.probes.get(name))
+                        .map_or(MAX_PROBE_AGE, |probe| Duration::from_millis(probe.age_ms));
+                    age < max_age && peers.keys.get(name) == Some(&Some(target.public_key))
+                })
         };
         let mut missing_links = BTreeSet::new();
         for (index, producer) in added.iter().enumerate() {
@@ -186,7 +211,8 @@ async fn list_statuses(network: &Network) -> Vec<(&str, NodeStatus)> {
     responses.filter_map(std::future::ready).collect().await
 }
 
-/// Returns those of `candidates` that make a new block, as soon as they satisfy `is_quorum`.
+/// Returns those of `candidates` that sign a new block or its certificate, as soon as they satisfy
+/// `is_quorum`. A certificate has only the fastest voters, and a voter can be without turns for a while.
 async fn observe_producers(
     network: &Network,
     chain: &ChainInfo,
@@ -195,6 +221,9 @@ async fn observe_producers(
 ) -> anyhow::Result<BTreeSet<Name>> {
     tracing::info!("waiting for new blocks of the producers that stay");
     let mut height = network.select_node().await?.final_height + IN_FLIGHT_BLOCK_COUNT;
+    // A certificate's indexes are into this order.
+    let mut sorted_producers = Vec::from_iter(&chain.producers);
+    sorted_producers.sort_by_key(|producer| producer.public_key);
     let last_height = height + ROTATION_COUNT * chain.producers.len() as u64;
     let (mut observed, mut deadline) = (BTreeSet::new(), Instant::now() + BLOCK_TIMEOUT);
     while !is_quorum(&observed) && height < last_height && Instant::now() < deadline {
@@ -202,10 +231,21 @@ async fn observe_producers(
         let headers = (network.client)
             .request_with_retries(|node| node.list_headers(height + 1..=last_height))
             .await?;
-        for header in headers {
-            (height, deadline) = (header.height, Instant::now() + BLOCK_TIMEOUT);
-            observed.extend(candidates.get(&header.producer));
-        }
+        let Some(last) = headers.last() else {
+            continue;
+        };
+        (height, deadline) = (last.height, Instant::now() + BLOCK_TIMEOUT);
+        let block = (network.client)
+            .request_with_retries(|node| node.get_final_block(height))
+            .await?;
+        let certificate =
+            (block.certificate).filter(|certificate| certificate.epoch == chain.epoch);
+        let voters = (certificate
+            .iter()
+            .flat_map(|certificate| &certificate.signatures))
+        .filter_map(|(index, _)| Some(sorted_producers.get(usize::from(*index))?.name));
+        let signers = voters.chain(headers.iter().map(|header| header.producer));
+        observed.extend(signers.filter(|name| candidates.contains(name)));
     }
     Ok(observed)
 }

@@ -6,6 +6,7 @@ mod epoch;
 mod keys;
 mod maps;
 mod overrides;
+mod regions;
 pub mod replaced_state;
 mod reused_identities;
 mod upgrade;

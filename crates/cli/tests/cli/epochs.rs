@@ -2,6 +2,9 @@ use std::net::{SocketAddr, TcpListener};
 
 use serde_json::json;
 
+use crate::intercepted_requests::{Reply, run_intercepted};
+use crate::lost_disks::copy_files;
+use crate::monitoring::read_metrics;
 use crate::support::{Completion, TestDevnet, wait_until};
 
 /// Returns the producers of the latest eight blocks.
@@ -215,4 +218,88 @@ fn wrong_host_with_the_right_port_does_not_count_as_reachable() {
     restart_with_peers(&devnet, "p0", &[]);
     restart_with_peers(&devnet, "s0", &[("p0", address)]);
     add_producers(&devnet, &["s0"]).expect_failure("s0: neither it nor p0 reaches the other");
+}
+
+#[test]
+fn schedule_and_metrics_name_a_region_that_the_quorum_needs() {
+    let devnet = TestDevnet::start("--producers 4 --standbys 1 --accounts 1 --regions four");
+    for expected in ["meterchain_regions 4", "meterchain_region_loss_margin 0"] {
+        wait_until(expected, || {
+            read_metrics(&devnet, "p0")
+                .lines()
+                .any(|line| line == expected)
+        });
+    }
+    let schedule = devnet.run_command("epoch schedule --devnet net --set deployment_delay_slots=3");
+    assert!(!schedule.expect_success().stderr.contains("would halt"));
+
+    wait_until("s0 has measured its distance to p0", || {
+        let status = devnet.get_json("s0", "/v1/status");
+        (status["reachable_peers"]["probes"]["p0"]["round_trip_ms"].as_u64())
+            .is_some_and(|ms| ms < 20)
+    });
+    let stderr = add_producers(&devnet, &["s0"]).expect_success().stderr;
+    assert_eq!(stderr.matches("would halt").count(), 1, "{stderr}");
+    assert!(
+        stderr.contains("the region with p0, s0 would halt"),
+        "{stderr}"
+    );
+    wait_until("the margin is negative", || {
+        read_metrics(&devnet, "p3").contains("meterchain_region_loss_margin -1\n")
+    });
+}
+
+#[test]
+fn schedule_counts_no_probe_from_before_the_end_of_a_key_rotation() {
+    let devnet = TestDevnet::start("--producers 1 --standbys 1 --followers 1 --accounts 1");
+    let old_key = devnet.read_file("net/network.key");
+    devnet.run_json("key generate new.key");
+    let new_key = devnet.read_file("new.key");
+    // The follower has both keys, so the standby stays ready.
+    devnet.run_verb("kill p0 s0 f0");
+    for (name, keys) in [
+        ("p0", old_key.clone() + &new_key),
+        ("s0", old_key.clone()),
+        ("f0", old_key + &new_key),
+    ] {
+        let file_name = format!("{name}.key");
+        copy_files(&devnet, "new.key", &file_name);
+        devnet.write_file(&file_name, keys);
+        devnet.edit_config(name, |config| {
+            config.relay.network_key_file = devnet.get_path(&file_name);
+        });
+    }
+    devnet.run_verb("up --detach");
+    let record = devnet.run_json("key show net/nodes/s0/producer.key --producer s0");
+    devnet.write_file("s0", record.to_string());
+    wait_until("s0 has just reached p0", || {
+        let age_ms =
+            &devnet.get_json("s0", "/v1/status")["reachable_peers"]["probes"]["p0"]["age_ms"];
+        age_ms.as_u64().is_some_and(|age_ms| age_ms < 2_000)
+    });
+    devnet.write_file("p0.key", new_key);
+    (devnet.run_command("epoch schedule --devnet net --add-producer s0")).expect_failure("s0: ");
+}
+
+/// The headers name `p0` for every block, as while the others have no turns.
+#[test]
+fn schedule_counts_a_voter_that_makes_no_block() {
+    let devnet = TestDevnet::start("--producers 4 --accounts 1");
+    devnet.run_verb("kill p3");
+    let select_reply = |path: &str| {
+        if !path.starts_with("/v1/blocks?") {
+            return Reply::Forward(devnet.get_url("p0"));
+        }
+        let mut page = devnet.get_json("p0", path);
+        for header in page["blocks"].as_array_mut().unwrap() {
+            header["producer"] = json!("p0");
+        }
+        Reply::Json(page)
+    };
+    let schedule = |name: &str| {
+        let command = format!("epoch schedule --remove-producer {name}");
+        run_intercepted(&devnet, &command, select_reply)
+    };
+    schedule("p0").expect_failure("p3: it signed no block or certificate");
+    schedule("p3").expect_success();
 }

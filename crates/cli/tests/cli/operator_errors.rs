@@ -44,7 +44,7 @@ fn epoch_change_needs_a_quorum_of_live_producers() {
     devnet.run_verb("kill p3");
     for change in ["--remove-producer p2", "--add-producer absent.json"] {
         run_online(&devnet, &format!("epoch schedule {change}"))
-            .expect_failure("p3: it made no block");
+            .expect_failure("p3: it signed no block");
     }
     run_online(
         &devnet,

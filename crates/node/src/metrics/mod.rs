@@ -1,6 +1,7 @@
 //! The node's Prometheus metrics. `docs/operations/monitoring.md` lists them.
 
 mod blocks;
+mod regions;
 mod registry;
 mod relay;
 mod status;
@@ -25,6 +26,7 @@ pub struct NodeMetrics {
     invalid_blocks: IntCounterVec,
     equivocations: IntCounterVec,
     refusals: IntCounterVec,
+    regions: std::sync::Arc<parking_lot::Mutex<Vec<Vec<Name>>>>,
     pub(crate) block_requests: IntCounter,
     pub(crate) activities: Activities,
     pub(crate) stalled_seconds: GaugeVec,
@@ -61,6 +63,7 @@ impl Default for NodeMetrics {
                 "block_requests_total",
                 "Requests for blocks whose streams were incomplete",
             ),
+            regions: Default::default(),
             activities: Activities::default(),
             stalled_seconds: registry.add_gauges(
                 "stalled_seconds",
@@ -85,6 +88,12 @@ impl Default for NodeMetrics {
 }
 
 impl NodeMetrics {
+    /// Returns the names of the active producers in each region, if this node is one of them.
+    pub fn list_regions(&self) -> Vec<Vec<String>> {
+        let list_names = |region: &Vec<Name>| region.iter().map(Name::to_string).collect();
+        self.regions.lock().iter().map(list_names).collect()
+    }
+
     /// Returns all metrics in the Prometheus text format.
     pub fn render_text(&self) -> String {
         self.registry.render_text()

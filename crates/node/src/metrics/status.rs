@@ -11,6 +11,7 @@ use meterchain_storage::{HistoryStore, StateStore};
 use tokio::sync::watch;
 
 use super::NodeMetrics;
+use super::regions::RegionMetrics;
 use crate::peers::Mesh;
 use crate::stall_monitor::Activities;
 
@@ -150,6 +151,7 @@ impl StatusSampler {
                 mesh,
                 PRODUCER_GAUGES
                     .map(|(name, help, sample)| (metrics.registry.add_gauge(name, help), sample)),
+                RegionMetrics::new(&metrics.registry, metrics.regions.clone()),
             )
         });
         let (activities, turns) = (metrics.activities.clone(), metrics.turns.clone());
@@ -160,7 +162,9 @@ impl StatusSampler {
                 node_gauges
                     .iter()
                     .for_each(|(gauge, sample)| gauge.set(sample(&self)));
-                if let Some((mesh, gauges)) = &producer_gauges {
+                if let Some((mesh, gauges, regions)) = &producer_gauges {
+                    let epoch = self.local_status.borrow().epoch.clone();
+                    regions.sample_regions(mesh, &epoch);
                     (mesh.status).set_caught_up(self.local_status.borrow().is_ready);
                     turns.record_reports(mesh.status.list_producer_reports());
                     gauges

@@ -21,6 +21,15 @@ impl RegionMap {
         !self.distant_peers.contains_key(peer)
     }
 
+    /// Groups `peers` by region. The first group is this node's, and can be empty.
+    pub fn group_peers(&self, peers: &[Name]) -> Vec<Vec<Name>> {
+        let (near, distant): (Vec<Name>, Vec<Name>) =
+            peers.iter().partition(|peer| self.is_near(peer));
+        let hops = self.plan_hop(&distant, &distant, 0).into_iter();
+        let groups = hops.map(|(relay, covered)| [vec![relay], covered].concat());
+        std::iter::once(near).chain(groups).collect()
+    }
+
     /// Divides `recipients` into peers to send to, each with those that it must pass the message to.
     /// A distant region gets one copy, at one of the `candidates` there, chosen by `rotation`.
     pub fn plan_hop(
