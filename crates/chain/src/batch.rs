@@ -1,5 +1,7 @@
 //! Consecutive transactions of a block, as the builder and the replayer present them to the executor.
 
+use std::ops::Range;
+
 use meterchain_metering::{AbandonReason, Interruption, RunCost, RunKind, Watchdog};
 use meterchain_platform::{DiskPolicy, replace_disk_policy};
 use meterchain_types::{Account, SignedTransaction};
@@ -64,6 +66,11 @@ pub(crate) trait Batch: Clone + Send + Sync + 'static {
     fn len(&self) -> usize;
     fn get_transaction(&self, index: usize) -> &SignedTransaction;
     fn get_recorded_fuel(&self, index: usize) -> Option<u64>;
+
+    /// Reads what the runs and the commits of `indexes` need into the CPU cache.
+    fn prefetch_inputs(&self, indexes: Range<usize>) {
+        SignedTransaction::prefetch_all(indexes.map(|index| self.get_transaction(index)));
+    }
 
     /// Returns the same transactions for runs of `kind`.
     fn with_kind(&self, kind: RunKind) -> Self;

@@ -1,9 +1,11 @@
 //! Replays a block from its recorded inputs and checks it.
 
+use std::ops::Range;
+
 use meterchain_crypto::verify_signature;
 use meterchain_metering::window::WindowOverflow;
 use meterchain_metering::{InvalidReceipt, Replayer, RunKind, TimeRange, Watchdog};
-use meterchain_platform::DiskPolicy;
+use meterchain_platform::{DiskPolicy, prefetch_value};
 use meterchain_state::{StateReader, WriteSet};
 use meterchain_types::{
     Account, BlockContext, BlockEntry, ErrorCode, Incarnation, Input, LocalFault, Receipt,
@@ -52,6 +54,16 @@ impl Batch for ReplayedBatch {
 
     fn get_recorded_fuel(&self, index: usize) -> Option<u64> {
         Some(self.entries[index].receipt.fuel)
+    }
+
+    fn prefetch_inputs(&self, indexes: Range<usize>) {
+        let entries = self.entries[indexes].iter();
+        (entries.clone()).for_each(|entry| prefetch_value::<Receipt>(&entry.receipt));
+        SignedTransaction::prefetch_all(entries.clone().map(|entry| &entry.transaction));
+        for BlockEntry { receipt, .. } in entries {
+            prefetch_value(receipt.as_bytes());
+            prefetch_value(&receipt.inputs[..]);
+        }
     }
 
     fn with_kind(&self, kind: RunKind) -> Self {

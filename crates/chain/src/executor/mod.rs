@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use meterchain_metering::{AbandonReason, RunCost, RunKind};
-use meterchain_types::{LocalFault, Receipt, SignedTransaction};
+use meterchain_types::{LocalFault, Receipt};
 
 use self::graph::Graph;
 use self::sampler::Sampler;
@@ -75,7 +75,7 @@ pub(crate) struct Executor<B: Batch> {
     segment: Option<Segment<B>>,
     /// The index at which the next segment is planned.
     segment_end: usize,
-    /// The index up to which serial execution has looked up the keys.
+    /// The index up to which this thread has read the transactions, and in serial execution their keys.
     preloaded_end: usize,
     /// The index before which the transactions of a failed segment can have started.
     started_end: usize,
@@ -185,9 +185,13 @@ impl<B: Batch> Executor<B> {
                 self.segment = self.start_segment(indexes, run_ahead);
             }
         }
-        if self.segment.is_none() && index >= self.preloaded_end {
-            let indexes = self.get_range(index, 2 * GROUP_LENGTH);
+        // The caller reads a transaction before it asks for its output.
+        if index.saturating_add(1) >= self.preloaded_end {
+            let indexes = self.get_range(index.max(self.preloaded_end), 2 * GROUP_LENGTH);
             self.preloaded_end = indexes.end;
+            if self.segment.is_some() {
+                return self.batch.prefetch_inputs(indexes);
+            }
             preload_group(
                 &self.block,
                 &self.batch,
@@ -291,8 +295,8 @@ fn preload_group(
     indexes: Range<usize>,
 ) {
     let mut keys = Vec::with_capacity(indexes.len().saturating_mul(4));
+    batch.prefetch_inputs(indexes.clone());
     let transactions = indexes.map(|index| batch.get_transaction(index));
-    SignedTransaction::prefetch_all(transactions.clone());
     keys.extend(transactions.flat_map(|transaction| predictor.predict_keys(transaction)));
     block.writes.map.preload_keys(&keys, &block.parent.state);
 }

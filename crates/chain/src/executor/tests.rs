@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use meterchain_platform::{CpuClock, DiskPolicy, WorkerPool};
 use meterchain_state::{State, StateReader};
 use meterchain_testkit::{TestChain, create_genesis};
-use meterchain_types::Account;
+use meterchain_types::{Account, SignedTransaction};
 
 use super::schedule::TaskStatus::{self, *};
 use super::*;
