@@ -43,8 +43,9 @@ const GROUP_LENGTH: usize = 16;
 /// The length of a segment as a multiple of the distance that workers run ahead. Workers are idle
 /// between segments, but new predictions apply only to the next one.
 const SEGMENT_FACTOR: usize = 16;
-/// After a segment has failed, this many transactions are executed serially.
-const SERIAL_LENGTH: usize = 128;
+/// After a segment has failed, this many transactions are executed serially. Each further failure
+/// in a row doubles that.
+const MIN_SERIAL_LENGTH: usize = 128;
 /// A run with a page miss starts at most this many of its reads at once.
 const MAX_STARTED_READ_COUNT: u64 = 32;
 
@@ -79,6 +80,7 @@ pub(crate) struct Executor<B: Batch> {
     preloaded_end: usize,
     /// The index before which the transactions of a failed segment can have started.
     started_end: usize,
+    serial_length: usize,
     may_start_segment: bool,
     /// The index and the effects of the latest output, until it is committed or left out.
     pending: Option<(usize, Effects)>,
@@ -94,6 +96,7 @@ impl<B: Batch> Executor<B> {
             segment_end: 0,
             preloaded_end: 0,
             started_end: 0,
+            serial_length: MIN_SERIAL_LENGTH,
             may_start_segment: block.chain.execution_thread_count > 1,
             pending: None,
             block: block.clone(),
@@ -173,10 +176,13 @@ impl<B: Batch> Executor<B> {
     fn plan_segment(&mut self, index: usize) {
         if let Some(mut segment) = self.segment.take_if(|segment| segment.has_failed()) {
             self.started_end = self.started_end.max(segment.stop_admission());
-            self.segment_end = index.saturating_add(SERIAL_LENGTH);
+            self.segment_end = index.saturating_add(self.serial_length);
+            self.serial_length = self.serial_length.saturating_mul(2);
         }
         if index >= self.segment_end {
-            self.segment = None;
+            if self.segment.take().is_some() {
+                self.serial_length = MIN_SERIAL_LENGTH;
+            }
             self.sampler.update_predictor(&self.block);
             let run_ahead = self.block.run_ahead.load(Relaxed);
             let indexes = self.get_range(index, run_ahead.saturating_mul(SEGMENT_FACTOR));
