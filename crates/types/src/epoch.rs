@@ -104,7 +104,7 @@ impl Default for Parameters {
 impl Parameters {
     /// The default block budget in `arcade` transactions per second. It is above what producers
     /// sustain, because leaders size their blocks from the quorum's speed.
-    pub const DEFAULT_CAPACITY: u64 = 150_000;
+    pub const DEFAULT_CAPACITY: u64 = 400_000;
     /// Keeps a transaction's checkpoint index within 32 bits.
     const MAX_FUEL_PER_SLOT: u64 = 1 << 44;
     /// The fuel that the highest valid `max_cpu_us` must cover at the slowest rate. It is enough

@@ -42,7 +42,7 @@ pub struct CreationOptions {
     /// Takes the accounts from the columns name,allowance_us,balance[,used_us] instead of generating them
     #[arg(long, value_name = "CSV")]
     pub accounts_file: Option<PathBuf>,
-    /// Caps blocks at this many arcade transactions per second; leaders adapt below it [default: 150000]
+    /// Caps blocks at this many arcade transactions per second; leaders adapt below it [default: 400000]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
     pub capacity: Option<u64>,
     /// The protocol version that the chain starts on [default: the newest]
