@@ -2,7 +2,7 @@
 //!
 //! Nothing is refused until transactions are *late*: three blocks have passed them over, not counting
 //! what missed slots explain. Their senders then get a *window*, a multiple of what recent blocks
-//! took from them. If most of a block's transactions were late, the whole pool gets one too, of
+//! took from them. If many senders are late, the whole pool gets one too, of
 //! which a sender may fill less the more it has sent lately.
 
 #[cfg(test)]
@@ -10,15 +10,12 @@ mod tests;
 
 use std::time::Duration;
 
-use ahash::{HashMap, HashSet};
+use ahash::HashMap;
 use meterchain_types::timing::SLOT;
 use meterchain_types::{Name, Refusal};
 
 /// A transaction is late if the block this many slots after its first possible one lacks it.
 const LATE_SLOT_COUNT: u64 = 2;
-/// The same for an overdue one, which leaders take in the order of arrival. Senders that keep to
-/// their windows stay below it, so only the backlog from before the windows is overdue.
-const OVERDUE_SLOT_COUNT: u64 = 3;
 /// A sender may have this many blocks of service pending, besides those that are not final yet.
 const SENDER_WINDOW_BLOCKS: u64 = 2;
 /// The same for the pool, for a sender who has sent much and for one who has sent nothing.
@@ -26,6 +23,14 @@ const MIN_POOL_WINDOW_BLOCKS: f64 = 0.5;
 const MAX_POOL_WINDOW_BLOCKS: f64 = 3.0;
 const MIN_SENDER_WINDOW: u64 = 8;
 const MIN_POOL_WINDOW: u64 = 1_024;
+/// With fewer late senders, their own windows bound the backlog.
+const MIN_LATE_SENDER_COUNT: usize = 16;
+/// Late transactions count as a backlog as far as this many blocks like the last one would take them.
+const DRAIN_BLOCK_COUNT: usize = 32;
+/// Dearer calls have a limited share of a block, so their backlog is no sign that blocks are full.
+const MAX_CHEAP_CPU_US: u64 = 1_000;
+/// Leaders give overdue transactions at least the inverse of this as their share.
+const MAX_LATE_FACTOR: f64 = 3.0;
 /// A sender's admissions count for one to two periods of this many slots.
 const USAGE_PERIOD_SLOTS: u64 = 8;
 /// A window ends after this many blocks without a sign of overload.
@@ -55,6 +60,15 @@ impl Window {
     }
 }
 
+/// An entry of the pool that a final block has included.
+#[derive(Clone, Copy)]
+pub(crate) struct Inclusion {
+    pub sender: Name,
+    pub first_slot: u64,
+    /// Its bill.
+    pub cpu_us: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct AdmissionControl {
     final_slot: u64,
@@ -72,8 +86,9 @@ pub(crate) struct AdmissionControl {
     pool: Window,
     /// The admissions under the pool's window, in this period and the previous one.
     usage_counts: [HashMap<Name, u64>; 2],
-    /// What the senders held beyond their windows at the last block. It does not count for the pool's.
-    excess_count: u64,
+    /// The late transactions after the last block, and what they count as in the pool's window.
+    late_count: u64,
+    late_weight: u64,
     /// How many more transactions may pass the pool's window before the next block.
     reserve_count: u64,
 }
@@ -103,9 +118,10 @@ impl AdmissionControl {
         self.clock_slot.max(self.final_slot + 1)
     }
 
-    /// Returns whether a pending transaction with `first_slot` is overdue.
+    /// Returns whether a pending transaction with `first_slot` is overdue: late, unless
+    /// a pause explains its wait. Leaders give those a share in the order of arrival.
     pub fn is_overdue(&self, first_slot: u64) -> bool {
-        first_slot + OVERDUE_SLOT_COUNT + self.path_slots <= self.final_slot
+        first_slot + LATE_SLOT_COUNT + self.path_slots <= self.final_slot
     }
 
     /// Returns whether a transaction with `first_slot` is late if the last final block lacks it.
@@ -135,7 +151,9 @@ impl AdmissionControl {
             + MIN_POOL_WINDOW_BLOCKS
             + range / (usage_count as f64 + 1.0).powi(2);
         let limit = MIN_POOL_WINDOW.max((self.pool.count_per_block as f64 * block_count) as u64);
-        limit.saturating_add(self.excess_count)
+        limit
+            .saturating_add(self.late_count)
+            .saturating_sub(self.late_weight)
     }
 
     fn get_usage_count(&self, sender: &Name) -> u64 {
@@ -246,43 +264,52 @@ impl AdmissionControl {
         self.is_shrinking = pool_count < previous_count && !self.has_windows();
     }
 
-    /// Takes the sender and first slot of what the last final block included, the senders of the
-    /// late transactions that it left, and the pending counts after it.
-    pub fn update_windows(
-        &mut self,
-        inclusions: &[(Name, u64)],
-        late_senders: HashSet<Name>,
-        get_sender_count: impl Fn(&Name) -> u64,
-    ) {
+    /// Takes what the last final block included, and the sender of each late transaction that it left.
+    pub fn update_windows(&mut self, inclusions: &[Inclusion], late_senders: &[Name]) {
         // For each sender with a window: whether it is late, and its included transactions.
         let mut records: HashMap<Name, (bool, u64)> =
-            HashMap::from_iter(self.senders.keys().map(|sender| (*sender, (false, 0))));
-        records.extend(late_senders.iter().map(|sender| (*sender, (true, 0))));
-        if !records.is_empty() {
-            for (sender, first_slot) in inclusions {
-                // Counting overdue ones would let a backlog sustain its own window.
-                if let Some((_, included_count)) = records.get_mut(sender) {
-                    *included_count += u64::from(!self.is_overdue(*first_slot));
-                }
+            HashMap::from_iter(late_senders.iter().map(|sender| (*sender, (true, 0))));
+        let late_sender_count = records.len();
+        for sender in self.senders.keys() {
+            records.entry(*sender).or_default();
+        }
+        for inclusion in inclusions {
+            // Counting overdue ones would let a backlog sustain its own window.
+            if let Some((_, included_count)) = records.get_mut(&inclusion.sender) {
+                *included_count += u64::from(!self.is_overdue(inclusion.first_slot));
             }
         }
-        self.excess_count = 0;
         for (sender, (is_late, included_count)) in records {
-            let mut window = self.senders.remove(&sender).unwrap_or_default();
-            let pending_count = get_sender_count(&sender);
-            window.record_block(included_count, is_late);
-            if window.remaining_blocks > 0 {
-                self.excess_count +=
-                    pending_count.saturating_sub(self.compute_sender_limit(&window));
-                self.senders.insert(sender, window);
-            }
+            (self.senders.entry(sender).or_default()).record_block(included_count, is_late);
         }
-        let late_count = (inclusions.iter())
-            .filter(|(_, first_slot)| self.is_late(*first_slot))
-            .count();
-        let is_overloaded = !late_senders.is_empty() && 2 * late_count > inclusions.len();
+        self.senders.retain(|_, window| window.remaining_blocks > 0);
+
+        let late_inclusions = inclusions.iter().filter(|inclusion| {
+            inclusion.cpu_us < MAX_CHEAP_CPU_US && self.is_late(inclusion.first_slot)
+        });
+        let late_included_count = late_inclusions.count();
+        // What blocks do not drain, such as a group's slow calls, is no reason to refuse others.
+        // The rest counts more the smaller its share of a block is.
+        let draining_count = DRAIN_BLOCK_COUNT * late_included_count;
+        let factor = (inclusions.len() as f64 / late_included_count as f64).min(MAX_LATE_FACTOR);
+        self.late_count = late_senders.len() as u64;
+        self.late_weight = (late_senders.len().min(draining_count) as f64 * factor) as u64;
+        let is_overloaded =
+            late_sender_count >= MIN_LATE_SENDER_COUNT && draining_count >= inclusions.len().max(1);
         self.pool
             .record_block(inclusions.len() as u64, is_overloaded);
-        self.reserve_count = (MIN_POOL_WINDOW / 4).max(self.pool.count_per_block / 2);
+        self.reserve_count = (MIN_POOL_WINDOW / 4).max(self.pool.count_per_block / 4);
+        if self.has_windows() {
+            let pool_limit = (self.pool.remaining_blocks > 0).then(|| self.compute_pool_limit(0));
+            tracing::debug!(
+                included_count = inclusions.len(),
+                late_included_count,
+                self.pool_count,
+                self.late_count,
+                sender_window_count = self.senders.len(),
+                ?pool_limit,
+                "limited the admissions"
+            );
+        }
     }
 }

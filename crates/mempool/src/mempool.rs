@@ -12,6 +12,7 @@ use meterchain_types::{Block, Name, SignedTransaction, TransactionId, get_slot};
 use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 
+use crate::admission_control::Inclusion;
 use crate::checks::read_sponsored_us;
 use crate::deployments::DeploymentChecker;
 use crate::entries::Entry;
@@ -75,8 +76,11 @@ impl Mempool {
         });
         self.remove_entries(&outlived_ids, false);
         let included_entries = self.remove_entries(&ids, true);
-        let inclusions =
-            Vec::from_iter((included_entries.iter()).map(|entry| (entry.sender, entry.first_slot)));
+        let inclusions = Vec::from_iter(included_entries.iter().map(|(index, entry)| Inclusion {
+            sender: entry.sender,
+            first_slot: entry.first_slot,
+            cpu_us: block.entries[*index].receipt.cpu_us,
+        }));
         self.pool.write().update_windows(&inclusions);
         let is_known_change = height_step == 1
             && previous_state.epoch.epoch == state.epoch.epoch
@@ -88,15 +92,15 @@ impl Mempool {
         drop((previous_state, included_entries));
     }
 
-    /// Returns the removed entries, so that they are freed without the lock.
-    fn remove_entries(&self, ids: &[TransactionId], is_included: bool) -> Vec<Entry> {
+    /// Returns the removed entries with their indexes in `ids`, so that they are freed without the lock.
+    fn remove_entries(&self, ids: &[TransactionId], is_included: bool) -> Vec<(usize, Entry)> {
         let mut entries = Vec::new();
-        for ids in ids.chunks(REMOVALS_PER_LOCK) {
+        for (chunk_index, ids) in ids.chunks(REMOVALS_PER_LOCK).enumerate() {
             let mut pool = self.pool.write();
-            for id in ids {
+            for (index, id) in (chunk_index * REMOVALS_PER_LOCK..).zip(ids) {
                 if let Some((lane, entry)) = pool.entries.remove(id) {
                     pool.included_counts[lane as usize] += u64::from(is_included);
-                    entries.push(entry);
+                    entries.push((index, entry));
                 }
             }
             RwLockWriteGuard::unlock_fair(pool);

@@ -5,7 +5,7 @@ use meterchain_leader::cost::{CostLedger, Lane};
 use meterchain_types::{Name, Refusal, SignedTransaction};
 
 use crate::MempoolConfig;
-use crate::admission_control::AdmissionControl;
+use crate::admission_control::{AdmissionControl, Inclusion};
 use crate::entries::{Entries, Entry};
 use crate::pending_bills::Allowances;
 
@@ -112,14 +112,12 @@ impl Pool {
         std::mem::replace(&mut self.final_state, state)
     }
 
-    /// Takes the sender and the first slot of each entry that the final block has removed.
-    pub fn update_windows(&mut self, inclusions: &[(Name, u64)]) {
+    /// Takes the entries that the final block has removed.
+    pub fn update_windows(&mut self, inclusions: &[Inclusion]) {
         self.control.record_pool_count(self.get_pending_count());
         let entries = self.entries.get_lane(Lane::Light).values();
         let late_entries = entries.take_while(|entry| self.control.is_late(entry.first_slot));
-        let late_senders = late_entries.map(|entry| entry.sender).collect();
-        (self.control).update_windows(inclusions, late_senders, |sender| {
-            self.entries.get_sender_count(sender)
-        });
+        let late_senders = Vec::from_iter(late_entries.map(|entry| entry.sender));
+        self.control.update_windows(inclusions, &late_senders);
     }
 }

@@ -28,8 +28,11 @@ struct Model {
     /// The sender and the index in `records`, oldest first.
     pending: Vec<(Name, usize)>,
     sender_counts: HashMap<Name, u64>,
-    /// No block takes a transaction of this sender.
-    stuck_index: Option<u32>,
+    /// A block takes only `slow_count` transactions of these senders.
+    slow_indexes: Range<u32>,
+    slow_count: usize,
+    /// Whether blocks take the newest of equal transactions, as when their budget is released gradually.
+    prefers_newest: bool,
 }
 
 fn sample_zipf(rng: &mut ChaCha8Rng) -> u32 {
@@ -49,7 +52,9 @@ impl Model {
             records: Vec::new(),
             pending: Vec::new(),
             sender_counts: HashMap::default(),
-            stuck_index: None,
+            slow_indexes: 0..0,
+            slow_count: 0,
+            prefers_newest: false,
         }
     }
 
@@ -95,18 +100,22 @@ impl Model {
     /// Like a leader, it gives overdue transactions a third of the block, and shares the rest by sender.
     fn finalize_block(&mut self) {
         let mut ranks = HashMap::<Name, usize>::default();
-        let mut order = Vec::new();
+        let (mut order, mut slow_count) = (Vec::new(), 0);
         for (sender, index) in &self.pending {
             let (record, rank) = (&self.records[*index], ranks.entry(*sender).or_default());
             *rank += 1;
             let is_first =
                 order.len() < BLOCK_CAPACITY / 3 && self.control.is_overdue(record.first_slot);
-            if Some(record.sender_index) != self.stuck_index {
-                order.push((if is_first { 0 } else { *rank }, *index));
+            let is_slow = self.slow_indexes.contains(&record.sender_index);
+            slow_count += usize::from(is_slow);
+            if !is_slow || slow_count <= self.slow_count {
+                let is_reversed = self.prefers_newest && !is_first;
+                let position = if is_reversed { !*index } else { *index };
+                order.push((if is_first { 0 } else { *rank }, position, *index));
             }
         }
         order.sort_unstable();
-        for (_, index) in order.into_iter().take(BLOCK_CAPACITY) {
+        for (.., index) in order.into_iter().take(BLOCK_CAPACITY) {
             self.records[index].included_slot = Some(self.slot);
         }
         let oldest_slot = (self.pending.first()).map(|(_, index)| self.records[*index].first_slot);
@@ -116,15 +125,27 @@ impl Model {
         });
         let inclusions = Vec::from_iter(included.map(|(sender, index)| {
             *self.sender_counts.get_mut(&sender).unwrap() -= 1;
-            (sender, self.records[index].first_slot)
+            let Record {
+                sender_index,
+                first_slot,
+                ..
+            } = self.records[index];
+            let cpu_us = if self.slow_indexes.contains(&sender_index) {
+                2_000
+            } else {
+                50
+            };
+            Inclusion {
+                sender,
+                first_slot,
+                cpu_us,
+            }
         }));
         self.control.record_pool_count(self.pending.len() as u64);
         let late = (self.pending.iter())
             .filter(|(_, index)| self.control.is_late(self.records[*index].first_slot));
-        let late_senders = late.map(|(sender, _)| *sender).collect();
-        (self.control).update_windows(&inclusions, late_senders, |sender| {
-            self.sender_counts[sender]
-        });
+        let late_senders = Vec::from_iter(late.map(|(sender, _)| *sender));
+        (self.control).update_windows(&inclusions, &late_senders);
     }
 
     /// Returns the number of refusals, and the most slots that an admitted transaction has waited,
@@ -151,8 +172,11 @@ impl Model {
 }
 
 /// Offers twice the capacity in slots 11 to 70, and 60% before and after.
-fn run_overload(sample: fn(&mut ChaCha8Rng) -> u32) -> Model {
-    let mut model = Model::new();
+fn run_overload(sample: fn(&mut ChaCha8Rng) -> u32, prefers_newest: bool) -> Model {
+    let mut model = Model {
+        prefers_newest,
+        ..Model::new()
+    };
     for (slot_count, load_percent) in [(10, 60), (60, 200), (30, 60)] {
         model.run_slots(slot_count, load_percent, sample);
     }
@@ -161,11 +185,15 @@ fn run_overload(sample: fn(&mut ChaCha8Rng) -> u32) -> Model {
 }
 
 #[test]
-fn twice_the_capacity_keeps_goodput_and_waits_of_at_most_4_s_and_ends_within_5_s() {
-    for sample in [sample_zipf, sample_uniform] {
-        let model = run_overload(sample);
+fn twice_the_capacity_keeps_goodput_and_short_waits_and_ends_within_5_s() {
+    for (sample, prefers_newest) in [sample_zipf, sample_uniform]
+        .into_iter()
+        .flat_map(|sample| [(sample, false), (sample, true)])
+    {
+        let model = run_overload(sample, prefers_newest);
         let (_, max_wait) = model.summarize_records(0..u64::MAX, 0..u32::MAX);
-        assert!(max_wait <= 8, "max_wait={max_wait}");
+        let max_expected_wait = if prefers_newest { 10 } else { 7 };
+        assert!(max_wait <= max_expected_wait, "max_wait={max_wait}");
         let included_count = model.count_included(11..71);
         assert!(
             included_count >= 60 * BLOCK_CAPACITY * 98 / 100,
@@ -177,7 +205,7 @@ fn twice_the_capacity_keeps_goodput_and_waits_of_at_most_4_s_and_ends_within_5_s
 
 #[test]
 fn light_senders_are_hardly_refused_or_delayed_in_a_lasting_overload() {
-    let (model, slots) = (run_overload(sample_zipf), 31..71);
+    let (model, slots) = (run_overload(sample_zipf, false), 31..71);
     // They offer about 22,000 transactions, and half of all 160,000 are refused.
     let (refused_count, max_wait) = model.summarize_records(slots, FIRST_LIGHT_INDEX..u32::MAX);
     assert!(
@@ -206,7 +234,7 @@ fn backlog_of_a_pause_is_no_overload() {
 #[test]
 fn backlog_that_no_block_takes_limits_only_its_own_sender() {
     let mut model = Model::new();
-    model.stuck_index = Some(0);
+    model.slow_indexes = 0..1;
     model.run_slots(20, 500, |_| 0);
     model.run_slots(1, 90, |_| 1);
     model.run_slots(5, 90, sample_zipf);
@@ -215,10 +243,27 @@ fn backlog_that_no_block_takes_limits_only_its_own_sender() {
 }
 
 #[test]
+fn backlog_of_a_group_of_slow_senders_limits_nobody_else() {
+    let mut model = Model::new();
+    (model.slow_indexes, model.slow_count) = (0..2_000, 100);
+    model.run_slots(20, 200, |rng| sample_uniform(rng) % 2_000);
+    model.run_slots(10, 90, |rng| 2_000 + sample_zipf(rng));
+    assert_eq!(
+        model.summarize_records(0..u64::MAX, 2_000..u32::MAX),
+        (0, 0)
+    );
+}
+
+#[test]
 fn retry_delay_is_the_time_that_blocks_need_for_the_excess() {
     let (mut control, sender) = (AdmissionControl::new(0), Name::OPERATOR);
+    let inclusion = Inclusion {
+        sender,
+        first_slot: 1,
+        cpu_us: 50,
+    };
     control.advance_slot(1, None);
-    control.update_windows(&[(sender, 1); 100], HashSet::from_iter([sender]), |_| 1_000);
+    control.update_windows(&[inclusion; 100], &[sender]);
     let delays_ms = [0, 300, 650, 9_000].map(|pending_count| {
         control
             .compute_retry_delay(&sender, pending_count, 0)
