@@ -178,7 +178,8 @@ impl Inbox {
     /// Returns correctly signed transactions for a scheduler that holds `held_count` light ones.
     pub fn take_candidates(&self, held_count: usize) -> Vec<Candidate> {
         if held_count + self.0.queues.lock().candidates.len() < BATCH_TRANSACTION_COUNT {
-            self.prepare_candidates();
+            // With several threads, execution should start soon, and the rest is prepared meanwhile.
+            self.prepare_candidates(PREPARED_COUNT);
         }
         let mut queues = self.0.queues.lock();
         let candidates = std::mem::take(&mut queues.candidates);
@@ -209,7 +210,7 @@ impl Inbox {
 
     /// Prepares some candidates on the calling thread, while the executing thread runs earlier ones.
     pub fn prepare_ahead(&self) {
-        self.prepare_candidates();
+        self.prepare_candidates(usize::MAX);
         let queues = self.0.queues.lock();
         if !queues.candidates.is_empty() {
             self.0.candidates_ready.notify_one();
@@ -258,12 +259,12 @@ impl Inbox {
         }
     }
 
-    fn prepare_candidates(&self) {
+    fn prepare_candidates(&self, max_count: usize) {
         let mut queues = self.0.queues.lock();
         let Some(turn) = queues.turn.clone() else {
             return;
         };
-        let batch_size = self.get_batch_size(&queues);
+        let batch_size = self.get_batch_size(&queues).min(max_count);
         let batches = queues.take_batches(turn.round, batch_size);
         let admitted_count = queues.admitted_count;
         drop(queues);
@@ -275,9 +276,24 @@ impl Inbox {
         let local_count = batch_size
             .saturating_sub(forwarded_count)
             .max(batch_size / 4);
-        let mut candidates = self.select_local(&turn, local_count);
-        let is_selection_complete = candidates.len() < local_count;
-        candidates.extend(self.verify_batches(&turn, batches));
+        // Each thread decodes and verifies one part, and the first also selects.
+        let part_count =
+            (forwarded_count / BATCH_TRANSACTION_COUNT).clamp(1, self.0.verifier.thread_count());
+        let part_size = batches.len().div_ceil(part_count).max(1);
+        let parts = (0..part_count).map(|index| (index, batches.chunks(part_size).nth(index)));
+        let parts = self
+            .0
+            .verifier
+            .get_workers()
+            .map(parts, |(index, batches)| {
+                let local = (index == 0).then(|| self.select_local(&turn, local_count));
+                [
+                    local.unwrap_or_default(),
+                    self.verify_batches(&turn, batches.unwrap_or_default()),
+                ]
+            });
+        let is_selection_complete = parts[0][0].len() < local_count;
+        let mut candidates = Vec::from_iter(parts.into_iter().flatten().flatten());
 
         let mut queues = self.0.queues.lock();
         if queues
@@ -307,7 +323,7 @@ impl Inbox {
         transactions.map(create_candidate).collect()
     }
 
-    fn verify_batches(&self, turn: &Turn, batches: Vec<(Name, EncodedBatch)>) -> Vec<Candidate> {
+    fn verify_batches(&self, turn: &Turn, batches: &[(Name, EncodedBatch)]) -> Vec<Candidate> {
         let mut candidates = Vec::new();
         for (holder, batch) in batches {
             let transactions: Vec<SignedTransaction> = decode(&batch.bytes).unwrap_or_default();
@@ -315,14 +331,15 @@ impl Inbox {
                 .filter(|transaction| !turn.excludes_transaction(&transaction.id()));
             candidates.extend(transactions.map(|transaction| Candidate {
                 is_overdue: batch.is_overdue,
-                ..self.create_candidate(transaction, holder)
+                ..self.create_candidate(transaction, *holder)
             }));
         }
         let transactions: Vec<_> = candidates
             .iter()
             .map(|candidate| &candidate.transaction)
             .collect();
-        let mut verdicts = self.0.verifier.verify(&transactions).into_iter();
+        let verifier = self.0.verifier.with_calling_thread();
+        let mut verdicts = verifier.verify(&transactions).into_iter();
         candidates.retain(|_| verdicts.next() == Some(true));
         candidates
     }

@@ -142,6 +142,21 @@ fn calls_that_a_delayed_producer_accepts_reach_a_block() {
         });
 }
 
+/// Its replay takes longer than a slot, so it falls further behind with each block.
+#[test]
+fn calls_that_a_lagging_producer_accepts_reach_the_next_block() {
+    let duration_ms = 16_000;
+    let mut scenario = Scenario {
+        transfers_per_second: 400,
+        transaction_time_us: 300,
+        ..Scenario::new(1, 7, duration_ms)
+    };
+    scenario.add_fault(2_500, duration_ms, [0], Fault::SlowCpu { factor: 10 });
+    scenario.add_fault(0, 1, 0..7, Fault::PacketLoss { ppm: 0 });
+    let latency_ms = run_checked(&scenario).get_window_latency_ms(8_000..duration_ms, 99);
+    assert!(latency_ms <= 700, "p99 of {latency_ms} ms");
+}
+
 #[test]
 fn calls_of_a_delayed_producer_reach_a_block_whichever_leader_is_down() {
     let measure_latency_ms = |dead_index| {
