@@ -134,3 +134,13 @@ test("bills are summed for the producer of each block", () => {
     { name: "c", blockCount: 0, transactionCount: 0, chargedUs: 0 },
   ]);
 });
+
+test("a substitute's block counts as a missed turn of the regular leader", () => {
+  const blocks = [createBlock([0, 1, 10]), { ...createBlock([0, 2, 11]), producer: "a" }];
+  const rows = computeProducerStatistics(0, PRODUCERS, blocks);
+  expect(rows.map((row) => [row.blockCount, row.missedTurnCount])).toEqual([
+    [1, 0],
+    [1, 0],
+    [0, 1],
+  ]);
+});

@@ -22,7 +22,7 @@ export interface ProducerStatistics {
   blockCount: number;
   transactionCount: number;
   chargedUs: number;
-  /** Views that it led and that have no final block. */
+  /** Its regular views that have no final block, or that of a substitute. */
   missedTurnCount: number;
   /** Those since its latest block. */
   consecutiveMissCount: number;
@@ -91,10 +91,11 @@ export function computeProducerStatistics(
       const parent = blocks[index - 1];
       const gap = parent && measureGap(parent, block);
       if (gap && !gap.isOutage) {
-        // View v is led by producers[(epoch + v) % length].
+        // The regular leader of view v is producers[(epoch + v) % length].
         const countRotations = (view: number) =>
           Math.floor((epoch + view - producerIndex) / producers.length);
-        const missedTurnCount = countRotations(block.view - 1) - countRotations(gap.parentView);
+        const lastView = block.producer === name ? block.view - 1 : block.view;
+        const missedTurnCount = countRotations(lastView) - countRotations(gap.parentView);
         row.missedTurnCount += missedTurnCount;
         row.consecutiveMissCount += missedTurnCount;
       }

@@ -61,7 +61,7 @@ impl Cluster<'_> {
             Fault::IsolatedLeader => {
                 if is_active {
                     let leader = head
-                        .epoch
+                        .schedule
                         .get_leader(head.get_next_parent_view() + 1)
                         .unwrap();
                     let mut names = self.machines.iter().map(|machine| &machine.name);

@@ -11,6 +11,7 @@ mod followers;
 mod generated;
 mod long_links;
 mod lost_disks;
+mod lost_regions;
 mod protocol_upgrade;
 mod regions;
 mod studio;

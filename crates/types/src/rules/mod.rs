@@ -177,6 +177,7 @@ impl Rules {
         engine: EngineRules::V5,
         system_action_count: 17,
         has_incarnations: true,
+        has_substitutes: true,
         has_slot_in_resumed_seed: false,
         has_ordered_times: true,
         has_idempotency_keys: true,

@@ -18,6 +18,7 @@ from audit.checker.keys import KeyModel, read_authority
 from audit.checker.prizes import MAX_BALANCE, PrizeModel
 from audit.checker.report import Promise, Report
 from audit.checker.roles import DELEGATED_ACTIONS, RoleModel
+from audit.checker.schedule import ScheduleModel
 from audit.checker.sponsors import SponsorModel
 from audit.checker.window import PRECISION, WINDOW_SLOTS, Window
 from audit.record import Json
@@ -61,6 +62,7 @@ class ChainModel:
     def __init__(self, report: Report, genesis: Json) -> None:
         self.report = report
         self.epochs = EpochModel(report, genesis)
+        self.schedule = ScheduleModel()
         self.keys = KeyModel(report, genesis)
         self.deployments = DeploymentModel(report, genesis)
         self.unpaid_us: Counter[tuple[str | None, str]] = Counter()
@@ -118,7 +120,7 @@ class ChainModel:
         refill = self.epochs.current.parameters["fuel_per_slot"]
         budget = min(2 * refill, parent.fuel_bucket + (header.slot - parent.slot) * refill)
         expected = {
-            "producer": producers[(header.epoch + header.view) % len(producers)],
+            "producer": producers[self.schedule.apply_header(header, parent, len(producers))],
             "fuel_bucket": budget - sum(receipt.fuel for _, receipt in block.entries),
             "commitments": block.body_hashes,
         }
