@@ -76,6 +76,14 @@ fn measure_degradations(
         let mut scenario = create_loaded_network(producer_count, duration_ms);
         degrade_machines(&mut scenario, degraded_count, duration_ms, degradation);
         let report = run_checked(&scenario);
+        let gaps_ms = (report.producers.windows(2))
+            .filter(|pair| pair[1].0 >= start_ms)
+            .map(|pair| pair[1].0 - pair[0].0);
+        assert!(
+            gaps_ms.max() <= Some(2_000),
+            "{degradation:?}: {:?}",
+            report.producers
+        );
         let skips: Vec<_> = report
             .counters
             .iter()
