@@ -272,7 +272,7 @@ impl Chain {
     ) -> Result<Option<ChainState>, BlockError> {
         let replayer = BlockReplayer::for_header(self, parent, &block.header)?;
         let entries = self.verify_signatures(block.entries.clone(), |_| false)?;
-        let replayer = replayer.replay_until(&entries, is_cancelled)?;
+        let replayer = replayer.replay_until(&[entries], is_cancelled)?;
         (replayer.map(|replayer| replayer.finish(&block.header))).transpose()
     }
 

@@ -34,6 +34,7 @@ mod omitted_rejections;
 mod open_block;
 pub mod records;
 mod replay_observer;
+mod replayed_batch;
 mod replayer;
 mod scan_index;
 mod seed_check;

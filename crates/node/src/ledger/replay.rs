@@ -10,6 +10,9 @@ use super::fork_choice::ForkChoice;
 use crate::progress::Progress;
 use crate::wire::{Round, StreamPosition};
 
+/// About 8 ms of ordinary calls.
+const STEP_ENTRIES_PER_WORKER: usize = 512;
+
 pub(super) enum ReplayResult {
     Valid(ChainState),
     Invalid(meterchain_chain::InvalidBlock),
@@ -28,6 +31,17 @@ struct StreamReplay {
 }
 
 impl StreamReplay {
+    /// Returns how many chunks of the backlog to replay in one step. Several threads are faster on
+    /// a longer batch.
+    fn count_next_chunks(&self, thread_count: usize) -> usize {
+        let mut entry_count = 0;
+        let chunks = self.backlog.iter().take_while(|chunk| {
+            entry_count += chunk.len();
+            !chunk.is_empty() && entry_count <= (thread_count - 1) * STEP_ENTRIES_PER_WORKER
+        });
+        chunks.count().max(1)
+    }
+
     /// Replays the first `chunk_count` chunks of the backlog. Returns `None` if it was cancelled.
     fn replay_chunks(
         &mut self,
@@ -40,13 +54,16 @@ impl StreamReplay {
             Some(replayer) => replayer,
             None => BlockReplayer::new(chain, parent, self.position.context)?,
         };
-        for entries in self.backlog.drain(..chunk_count) {
-            emit_event(NodeEvent::TransactionsExecuted {
-                count: entries.len(),
-            });
-            if entries.is_empty() {
+        let chunks = Vec::from_iter(self.backlog.drain(..chunk_count));
+        let is_parallel = chain.get_execution_thread_count() > 1;
+        for chunks in
+            chunks.chunk_by(|left, right| is_parallel && !left.is_empty() && !right.is_empty())
+        {
+            let count = chunks.iter().map(|chunk| chunk.len()).sum();
+            emit_event(NodeEvent::TransactionsExecuted { count });
+            if count == 0 {
                 replayer.start_root()?;
-            } else if let Some(advanced) = replayer.replay_until(&entries, is_cancelled)? {
+            } else if let Some(advanced) = replayer.replay_until(chunks, is_cancelled)? {
                 replayer = advanced;
             } else {
                 return Ok(None);
@@ -150,7 +167,7 @@ impl Replays {
             })
     }
 
-    /// Replays the next chunk of a ready stream, and returns the entries so far and its bills. A
+    /// Replays the next chunks of a ready stream, and returns the entries so far and their bills. A
     /// stream that fails or is cancelled is dropped.
     pub fn replay_chunk(
         &mut self,
@@ -161,15 +178,12 @@ impl Replays {
         let Some(mut stream) = self.open.remove(&round) else {
             return Ok(None);
         };
-        let entries = stream
-            .backlog
-            .front()
-            .into_iter()
-            .flat_map(|chunk| chunk.iter());
+        let chunk_count = stream.count_next_chunks(self.chain.get_execution_thread_count());
+        let entries = (stream.backlog.iter().take(chunk_count)).flat_map(|chunk| chunk.iter());
         let billed_us = entries.fold(0, |sum: u64, entry| {
             sum.saturating_add(entry.receipt.cpu_us)
         });
-        match stream.replay_chunks(&self.chain, parent, 1, is_cancelled) {
+        match stream.replay_chunks(&self.chain, parent, chunk_count, is_cancelled) {
             Ok(Some(replayer)) => {
                 stream.replayer = Some(replayer);
                 let waiting_count: usize = stream.backlog.iter().map(|chunk| chunk.len()).sum();
@@ -226,6 +240,39 @@ mod tests {
             assert!(matches!(result, Ok(ReplayResult::Cancelled)));
             assert!(poll_count.get() < 40);
             let result = replays.replay_block(&block, &chain.head, &|| false);
+            assert!(matches!(result, Ok(ReplayResult::Valid(_))));
+        }
+    }
+
+    #[test]
+    fn several_threads_replay_waiting_chunks_together_up_to_a_root() {
+        let chain = TestChain::default();
+        let transactions = Vec::from_iter((0..12).map(|_| chain.sign_roll("player0")));
+        let (block, _) = chain.build_block(&transactions);
+        let round = Round::of_header(&block.header);
+        for (thread_count, expected) in [(1, vec![2, 3, 6]), (4, vec![6, 6])] {
+            let mut replays =
+                Replays::new(chain.chain.clone().with_execution_threads(thread_count));
+            for indexes in [0..2, 2..3, 3..6, 6..6, 6..7, 7..10, 10..10, 10..12] {
+                let entries = block.entries[indexes.clone()].to_vec().into();
+                let entries = chain.chain.verify_signatures(entries, |_| true).unwrap();
+                replays.add_entries(
+                    StreamPosition::of_header(&block.header),
+                    indexes.start,
+                    entries,
+                );
+            }
+            for entry_count in expected {
+                let step = replays.replay_chunk(round, &chain.head, &|| false).unwrap();
+                assert_eq!(step.unwrap().0, entry_count);
+            }
+            replays.seal_stream(&block);
+            // Without entries, the block can be valid only through its stream.
+            let empty_block = Block {
+                entries: Default::default(),
+                ..block.clone()
+            };
+            let result = replays.replay_block(&empty_block, &chain.head, &|| false);
             assert!(matches!(result, Ok(ReplayResult::Valid(_))));
         }
     }
