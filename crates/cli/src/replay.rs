@@ -13,7 +13,7 @@ use tempfile::TempDir;
 
 use crate::runtime::get_core_count;
 
-pub const PREFETCHED_BLOCK_COUNT: usize = 16;
+const PREFETCHED_BLOCK_COUNT: usize = 16;
 const MAX_WORKER_THREADS: usize = 16;
 
 /// A state store in a temporary directory, so that a replayed state can outgrow memory.

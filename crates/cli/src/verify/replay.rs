@@ -1,8 +1,12 @@
 //! Downloads final blocks and applies them to a fresh state, checking every rule and certificate.
+//!
+//! Decoding, signatures, the replay and storing the state each work on another block at the same time.
 
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::pin::pin;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::StreamExt;
@@ -11,13 +15,21 @@ use meterchain_client::{Client, HeaderSummary};
 use meterchain_node::FinalBlockApplier;
 use meterchain_platform::WorkerPool;
 use meterchain_storage::StateStore;
-use meterchain_types::{Block, FinalBlock, Genesis, SignedHeader};
+use meterchain_types::{Block, FinalBlock, Genesis, LocalFault, SignedHeader};
 use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
 
 use crate::backup::{SnapshotSource, load_chain_state};
-use crate::replay::{PREFETCHED_BLOCK_COUNT, ScratchStore, create_chain, download_blocks};
+use crate::replay::{ScratchStore, create_chain, download_blocks};
 
 const MAX_SNAPSHOT_ATTEMPTS: usize = 3;
+const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+/// The blocks that wait for the replay.
+const BLOCK_QUEUE_LENGTH: usize = 2;
+/// The states that wait while a checkpoint is written.
+const STATE_QUEUE_LENGTH: usize = 16;
+/// Only memory calls for a checkpoint, because the state is deleted afterwards.
+const MAX_UNSTORED_BYTES: usize = 256 << 20;
 
 #[derive(Default)]
 pub struct Replay {
@@ -80,19 +92,59 @@ pub async fn replay_chain(
         "the snapshot has height {start_height}, expected one below {}",
         heights.start()
     );
-    let (sender, receiver) = mpsc::channel(PREFETCHED_BLOCK_COUNT);
-    let last_height = *heights.end();
-    let replayer = std::thread::Builder::new()
-        .stack_size(WorkerPool::STACK_BYTES)
-        .spawn(move || apply_blocks(&chain, head, store, heights, inspect_block, receiver))?;
+    let (sender, receiver) = mpsc::channel(BLOCK_QUEUE_LENGTH);
+    let (first_height, last_height) = (*heights.start(), *heights.end());
+    let signature_chain = chain.clone();
+    let run_replay = move || {
+        let (states, state_receiver) = sync_channel(STATE_QUEUE_LENGTH);
+        let applier = FinalBlockApplier::new(chain.clone(), store.clone(), head);
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| store_states(&store, state_receiver));
+            let replay = apply_blocks(&chain, applier, heights, inspect_block, receiver, states);
+            writer
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+            replay
+        })
+    };
+    let replayer =
+        (std::thread::Builder::new().stack_size(WorkerPool::STACK_BYTES)).spawn(run_replay)?;
 
-    let mut blocks = pin!(download_blocks(client, start_height + 1..=last_height));
+    let blocks = download_blocks(client, start_height + 1..=last_height)
+        .map(async |block| verify_signatures(signature_chain.clone(), block?, first_height).await);
+    let mut blocks = pin!(blocks.buffered(BLOCK_QUEUE_LENGTH));
     loop {
         tokio::select! {
             Some(block) = blocks.next() => drop(sender.send(block).await),
             () = sender.closed() => return replayer.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
         }
     }
+}
+
+/// Returns `block` if it is below `first_height`, or if its transactions' signatures are valid.
+async fn verify_signatures(
+    chain: Chain,
+    block: FinalBlock,
+    first_height: u64,
+) -> anyhow::Result<FinalBlock> {
+    let (height, entries) = (block.block.header.height, block.block.entries.clone());
+    if height >= first_height {
+        spawn_blocking(move || chain.verify_signatures(entries, |_| false))
+            .await?
+            .with_context(|| format!("block {height} does not verify"))?;
+    }
+    Ok(block)
+}
+
+/// It is also the thread that frees the earlier states.
+fn store_states(store: &StateStore, states: Receiver<ChainState>) -> Result<(), LocalFault> {
+    for ChainState { header, state, .. } in states {
+        store.finalize(&header, &state);
+        if store.get_unstored_bytes() > MAX_UNSTORED_BYTES {
+            store.checkpoint()?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns a verified state below `height`. A snapshot that fails is replaced by an earlier one.
@@ -129,15 +181,15 @@ async fn load_archived_state(
 
 fn apply_blocks(
     chain: &Chain,
-    head: ChainState,
-    store: StateStore,
+    mut applier: FinalBlockApplier,
     heights: RangeInclusive<u64>,
     inspect_block: impl BlockInspector,
     mut blocks: mpsc::Receiver<anyhow::Result<FinalBlock>>,
+    states: SyncSender<ChainState>,
 ) -> anyhow::Result<Replay> {
-    let (start_height, mut entry_count) = (head.header.height, 0);
+    let (start_height, mut entry_count) = (applier.get_head().header.height, 0);
     let (mut replay, mut is_certified) = (Replay::default(), true);
-    let mut applier = FinalBlockApplier::new(chain.clone(), store, head);
+    let mut report_time = Instant::now();
     loop {
         let head = applier.get_head().clone();
         let height = head.header.height;
@@ -148,7 +200,13 @@ fn apply_blocks(
         if height >= *heights.end() && is_certified {
             return Ok(replay);
         }
-        applier.store_state(&head)?;
+        states
+            .send(head.clone())
+            .context("cannot store the state")?;
+        if report_time.elapsed() >= REPORT_INTERVAL {
+            tracing::info!(height, "replayed final blocks");
+            report_time = Instant::now();
+        }
         let next = blocks
             .blocking_recv()
             .context("the download was cancelled")??;
@@ -161,8 +219,9 @@ fn apply_blocks(
             next.block.header.parent_id
         );
         inspect_block(chain, &head, &next.block)?;
-        applier.apply_block(&next, height + 1 >= *heights.start())?;
+        applier.apply_block(&next, false)?;
         (entry_count, is_certified) = (next.block.entries.len(), next.certificate.is_some());
+        rayon::spawn(move || drop(next));
     }
 }
 
