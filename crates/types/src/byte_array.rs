@@ -19,7 +19,7 @@ macro_rules! define_byte_array {
 
         impl std::fmt::Display for $name {
             fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                formatter.write_str(&hex::encode(self.0))
+                formatter.write_str(const_hex::Buffer::<$length>::new().format(&self.0))
             }
         }
 

@@ -65,6 +65,12 @@ impl TransactionTracker {
         }
     }
 
+    /// Makes room for `count` more transactions.
+    pub fn reserve_watches(&mut self, count: usize) {
+        self.watched.reserve(count);
+        self.notices.reserve(count);
+    }
+
     /// Watches `id`, and searches for it again if it is already watched.
     /// `is_admitted` means that this node holds the transaction, or refuses it at once.
     pub fn watch_transaction(&mut self, id: TransactionId, is_admitted: bool) {

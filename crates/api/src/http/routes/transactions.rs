@@ -91,6 +91,8 @@ impl<'a> ResultSet<'a> {
         let detail = options.receipts.unwrap_or_default();
         let mut tracker = TransactionTracker::new(caller.clone(), Arc::default(), detail);
         let mut undecided: HashMap<_, SmallVec<_>> = HashMap::default();
+        undecided.reserve(results.len());
+        tracker.reserve_watches(results.len());
         for (index, result) in results.iter().enumerate() {
             if let Some(id) = (result.id).filter(|_| result.status != TransactionStatus::Refused) {
                 tracker.watch_transaction(id, result.status == TransactionStatus::Pending);
