@@ -2,13 +2,14 @@
 
 use meterchain_consensus::{Application, Event, ViewContext};
 use meterchain_network::BranchConflict;
+use meterchain_network::Network;
 use meterchain_platform::DiskOperations;
 use meterchain_storage::snapshot::StagedSnapshot;
 use meterchain_types::{Certificate, Hash, LocalFault, Name};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::ledger::ViewTracker;
-use crate::wire::{BlockPart, Round};
+use crate::wire::{BlockMessage, BlockPart, Round, encode_message};
 
 /// Holds every part of one block of the maximum size, twice.
 const PEER_QUEUE_LENGTH: usize = 128;
@@ -76,6 +77,8 @@ pub(crate) struct LedgerMailbox {
     peer: mpsc::Sender<LedgerMessage>,
     views: ViewTracker,
     disk_operations: DiskOperations,
+    /// See [`Self::with_relay`].
+    relay: Option<Network>,
 }
 
 pub(crate) struct LedgerMessages {
@@ -109,6 +112,7 @@ impl LedgerMailbox {
                 peer,
                 views: views.clone(),
                 disk_operations,
+                relay: None,
             },
             LedgerMessages {
                 local: local_receiver,
@@ -116,6 +120,13 @@ impl LedgerMailbox {
                 views,
             },
         )
+    }
+
+    /// Also sends each certificate that consensus reports to the node's followers, which then do not
+    /// wait for the ledger's current step.
+    pub fn with_relay(mut self, network: Network) -> Self {
+        self.relay = Some(network);
+        self
     }
 
     /// Queues a message of this node's own, of which there are a few per view.
@@ -177,7 +188,12 @@ impl Application for LedgerMailbox {
             Event::Notarized { epoch, view, .. } => {
                 self.views.record_notarization(Round { epoch, view })
             }
-            Event::Finalized(certificate) => self.views.record_certificate(&certificate),
+            Event::Finalized(certificate) => {
+                self.views.record_certificate(&certificate);
+                if let Some(network) = &self.relay {
+                    network.publish_stream(encode_message(&BlockMessage::Certificate(certificate)));
+                }
+            }
             _ => {}
         }
     }

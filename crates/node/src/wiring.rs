@@ -188,7 +188,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
         let consensus = meterchain_consensus::start(
             self.context.child("consensus"),
             config,
-            self.mailbox.clone(),
+            self.mailbox.clone().with_relay(network.clone()),
             self.status.epochs.subscribe(),
             chain_status,
         );

@@ -46,7 +46,7 @@ use crate::recovery::RecoveredChain;
 use crate::signature_stage::VerifiedRange;
 use crate::stream::{StreamEvent, StreamFeedback, StreamPublisher};
 use crate::timer::{Timer, TimerSource, Uptime};
-use crate::wire::{BlockMessage, BlockPart, Round, encode_message};
+use crate::wire::{BlockMessage, BlockPart, Round};
 
 /// The wall clock can jump, so a long wait for it is divided into intervals of this length.
 const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -210,11 +210,7 @@ impl Ledger {
             Event::Nullified { epoch, view } => {
                 self.fork_choice.record_nullification(Round { epoch, view });
             }
-            Event::Finalized(certificate) => {
-                let message = encode_message(&BlockMessage::Certificate(certificate.clone()));
-                self.services.network.publish_stream(message);
-                self.add_certificate(certificate)?;
-            }
+            Event::Finalized(certificate) => self.add_certificate(certificate)?,
             Event::Synchronized { epoch, view } => {
                 self.services
                     .network_round
@@ -485,11 +481,16 @@ impl Ledger {
         }
     }
 
-    /// Records `block` as valid and, on a producer, starts syncing it to disk.
+    /// Records `block` as valid, and starts syncing it to disk.
     async fn accept_block(&mut self, block: Block, state: ChainState) {
         debug!(view = block.header.view, "accepted a block");
-        if self.fork_choice.record_valid_block(block.clone(), state) && self.services.mesh.is_some()
-        {
+        // A follower needs no vote, but its certificate then has less to sync. It spends a second
+        // sync on that only while it waits for the certificate and its disk keeps up.
+        let committer = &self.services.committer;
+        let should_store = self.services.mesh.is_some()
+            || (self.fork_choice.get_unapplied_certificate_count() == 0
+                && committer.capacity() == committer.max_capacity());
+        if self.fork_choice.record_valid_block(block.clone(), state) && should_store {
             self.send_commit(Commit::Candidate(block)).await;
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meterchain_transport::{decompress_bytes, is_compressed};
-use meterchain_types::{Block, BlockEntry, Hash, SignedHeader, decode};
+use meterchain_types::{Block, BlockEntry, BodyHasher, Hash, SignedHeader, decode};
 
 use super::StreamEvent;
 use super::fragments::Fragments;
@@ -23,6 +23,8 @@ pub(super) struct Assembly {
     entries: Vec<BlockEntry>,
     seal: Option<(Arc<SignedHeader>, u32)>,
     block: Option<Block>,
+    /// See [`Self::with_verification`].
+    hasher: Option<BodyHasher>,
     pub fragments: Fragments,
 }
 
@@ -38,8 +40,22 @@ impl Assembly {
             entries: Vec::new(),
             seal: None,
             block: None,
+            hasher: None,
             fragments: Fragments::new(max_block_bytes),
         }
+    }
+
+    /// Hashes each chunk on arrival, so that [`Self::get_verified_block`] has no work left when the
+    /// certificate arrives.
+    pub fn with_verification(mut self) -> Self {
+        self.hasher = Some(BodyHasher::default());
+        self
+    }
+
+    /// Returns the joined block if its body is known to match its header.
+    pub fn get_verified_block(&self) -> Option<&Block> {
+        let (block, hasher) = self.block.as_ref().zip(self.hasher.clone())?;
+        (hasher.finish() == block.header.commitments).then_some(block)
     }
 
     pub fn get_position(&self) -> &StreamPosition {
@@ -47,6 +63,7 @@ impl Assembly {
     }
 
     /// Returns the joined block. Its body has not been compared with its header.
+    #[cfg(test)]
     pub fn block(&self) -> Option<&Block> {
         self.block.as_ref()
     }
@@ -110,6 +127,9 @@ impl Assembly {
         let entries: Vec<BlockEntry> = decode(&bytes).ok()?;
         let offset = self.entries.len();
         self.entries.extend_from_slice(&entries);
+        if let Some(hasher) = &mut self.hasher {
+            entries.iter().for_each(|entry| hasher.update(entry));
+        }
         self.previous_digest = digest;
         self.next_index += 1;
         Some(StreamEvent::Entries {
@@ -191,6 +211,22 @@ mod tests {
             deliver_chunk(&mut assembly, chunk)
         });
         assert_eq!(offsets.concat(), [0, 50]);
+    }
+
+    #[test]
+    fn only_the_body_that_the_header_commits_to_is_verified() {
+        let block = build_block();
+        let mut forged = block.clone();
+        Arc::make_mut(&mut forged.entries)[1].receipt.cpu_us += 1;
+        for (streamed, expected) in [(&block, Some(&block)), (&forged, None)] {
+            let mut assembly = create_sealed_assembly(&block).with_verification();
+            for index in 0..3 {
+                assert_eq!(assembly.get_verified_block(), None);
+                deliver_chunk(&mut assembly, create_chunk(streamed, index));
+            }
+            assert_eq!(assembly.block(), Some(streamed));
+            assert_eq!(assembly.get_verified_block(), expected);
+        }
     }
 
     #[test]

@@ -404,7 +404,14 @@ impl StreamReceiver {
             && verify_signature(&leader.public_key, message, signature))
         .then(|| {
             self.assemblies.entry(position.round()).or_insert_with(|| {
-                Assembly::new(position, progress.epoch.parameters.max_block_bytes)
+                let assembly = Assembly::new(position, progress.epoch.parameters.max_block_bytes);
+                let own_key = (self.mesh.as_ref()).map(|mesh| mesh.keys.signing_key().public_key());
+                let mut producers = progress.epoch.producers.iter();
+                // Only a follower passes a block on before it has replayed it.
+                match producers.any(|producer| Some(producer.public_key) == own_key) {
+                    true => assembly,
+                    false => assembly.with_verification(),
+                }
             })
         })
     }
@@ -425,10 +432,9 @@ impl StreamReceiver {
         let (mut blocks, mut block_id) = (Vec::new(), certificate.block_id);
         let mut certificate = Some(certificate);
         for (round, assembly) in self.assemblies.iter().rev() {
-            if let Some(block) = assembly.block()
+            if let Some(block) = assembly.get_verified_block()
                 && block.id() == block_id
                 && (blocks.is_empty() || Some(*round) > previous_round)
-                && block.has_matching_body()
             {
                 block_id = block.header.parent_id;
                 let (block, certificate) = (block.clone(), certificate.take());
