@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_runtime::{Clock, Spawner, Supervisor, deterministic};
-use meterchain_mempool::{MempoolStatus, Origin};
-use meterchain_types::{Genesis, SignedTransaction};
+use meterchain_mempool::{AdmissionResult, MempoolStatus, Origin};
+use meterchain_types::{Genesis, Refusal, SignedTransaction};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -387,11 +387,31 @@ impl<'a> Cluster<'a> {
         let process = self.services[index].process.as_ref().unwrap();
         let (admission, request) = (process.admission.clone(), request.to_vec());
         let (checker, submissions) = (self.checker.clone(), self.submissions.clone());
+        let has_backlog = self.scenario.backlog_count > 0;
         process
             .request_context
             .child("request")
             .spawn(move |_| async move {
-                let results = admission.submit(request.clone(), Origin::Client).await;
+                let mut results = admission.submit(request.clone(), Origin::Client).await;
+                // A node refuses a lasting backlog from its clients, but not from its followers.
+                let (refusals, relayed): (Vec<_>, Vec<_>) = (results.iter_mut().zip(&request))
+                    .filter(|(result, _)| {
+                        has_backlog
+                            && matches!(
+                                result,
+                                AdmissionResult::Refused(
+                                    Refusal::PendingLimit { .. } | Refusal::MempoolFull {}
+                                )
+                            )
+                    })
+                    .map(|(result, transaction)| (result, transaction.clone()))
+                    .unzip();
+                for (refusal, result) in refusals
+                    .into_iter()
+                    .zip(admission.submit(relayed, Origin::Relay).await)
+                {
+                    *refusal = result;
+                }
                 for (transaction, result) in request.into_iter().zip(results) {
                     submissions.check_answer(&mut checker.lock(), index, transaction, result);
                 }
