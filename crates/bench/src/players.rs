@@ -179,7 +179,7 @@ impl Connection {
             tokio::select! {
                 biased;
                 _ = self.exchange_messages(socket) => {}
-                () = shared.targets.wait_for_failover(target) => {}
+                () = shared.targets.wait_for_failure(target) => {}
             }
             self.pending.clear();
             if opened_at.elapsed() >= MIN_STABLE_DURATION {

@@ -29,7 +29,10 @@ pub(crate) struct Target {
     protocol: Protocol,
     /// Each request in progress holds a reference to its connection.
     connections: Mutex<Vec<Arc<NodeClient>>>,
+    /// Whether it takes new requests and sockets.
     is_healthy: watch::Sender<bool>,
+    /// Whether it answers and finalizes blocks. A node that is only a few blocks behind keeps its sockets.
+    is_alive: watch::Sender<bool>,
     was_probed: AtomicBool,
 }
 
@@ -101,6 +104,7 @@ impl Targets {
             protocol,
             connections: Mutex::default(),
             is_healthy: watch::Sender::new(false),
+            is_alive: watch::Sender::new(false),
             was_probed: AtomicBool::new(false),
         };
         let targets = Arc::new(Self {
@@ -138,16 +142,21 @@ impl Targets {
 
     /// Returns once `target` is unhealthy and another node is healthy.
     pub async fn wait_for_failover(&self, target: &Target) {
+        self.wait_for_replacement(&target.is_healthy).await;
+    }
+
+    /// Returns once `target` has failed or stalled, and another node is healthy.
+    pub async fn wait_for_failure(&self, target: &Target) {
+        self.wait_for_replacement(&target.is_alive).await;
+    }
+
+    async fn wait_for_replacement(&self, is_usable: &watch::Sender<bool>) {
         loop {
-            target
-                .is_healthy
-                .subscribe()
-                .wait_for(|is_healthy| !is_healthy)
-                .await
+            (is_usable.subscribe().wait_for(|is_usable| !is_usable).await)
                 .map(drop)
                 .expect("the target owns the sender");
             self.wait_for_healthy(&Rotation::default()).await;
-            if !target.is_healthy() {
+            if !*is_usable.borrow() {
                 return;
             }
         }
@@ -158,8 +167,9 @@ impl Targets {
         let interval = MIN_PROBE_INTERVAL.max(PROBE_INTERVAL_PER_NODE * self.targets.len() as u32);
         let (mut height, mut progressed_at) = (0, Instant::now());
         loop {
-            let is_healthy = target.node.get_status().await.is_ok_and(|status| {
-                if self.branches.record_status(&status) {
+            let status = target.node.get_status().await;
+            let is_alive = status.as_ref().is_ok_and(|status| {
+                if self.branches.record_status(status) {
                     self.highest_height.store(0, Ordering::Relaxed);
                 }
                 if status.incarnation < self.branches.get_incarnation() {
@@ -171,8 +181,11 @@ impl Targets {
                 if status.final_height != height || status.final_height >= highest_height {
                     (height, progressed_at) = (status.final_height, Instant::now());
                 }
-                status.ready && progressed_at.elapsed() < STALL_TIMEOUT
+                progressed_at.elapsed() < STALL_TIMEOUT
             });
+            (target.is_alive)
+                .send_if_modified(|value| std::mem::replace(value, is_alive) != is_alive);
+            let is_healthy = is_alive && status.is_ok_and(|status| status.ready);
             let has_changed = target.set_healthy(is_healthy);
             if !target.was_probed.swap(true, Ordering::Relaxed) || has_changed && is_healthy {
                 self.recovery.notify_waiters();
