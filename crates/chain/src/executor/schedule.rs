@@ -136,7 +136,7 @@ impl<B: Batch> Schedule<B> {
             workers: CachePadded::default(),
             graph,
         });
-        (0..worker_count.min(MAX_POLLING_WORKERS)).for_each(|_| schedule.spawn_worker());
+        (0..worker_count).for_each(|_| schedule.spawn_worker());
         schedule
     }
 
@@ -202,12 +202,17 @@ impl<B: Batch> Schedule<B> {
             &self.predictor,
             self.to_batch_range(&indexes),
         );
+        self.admit_tasks(indexes, ready);
+        true
+    }
+
+    /// Appends the ready tasks among `indexes` to `ready`, in descending order.
+    pub fn admit_tasks(&self, indexes: Range<usize>, ready: &mut Vec<usize>) {
         for task in &self.tasks[indexes.clone()] {
             let _ = (task.status).compare_exchange(TaskStatus::Unadmitted, TaskStatus::Waiting);
         }
         std::sync::atomic::fence(SeqCst);
         ready.extend(indexes.rev().filter(|index| self.is_ready(*index)));
-        true
     }
 
     fn to_batch_range(&self, indexes: &Range<usize>) -> Range<usize> {
@@ -338,6 +343,8 @@ impl<B: Batch> Schedule<B> {
         let finish_run = |run| (self.batch).finish_run(batch_index, run, state.has_sponsor_sum());
         let attempt = attempt.and_then(|attempt| attempt.try_map(finish_run).ok());
 
+        let has_current_reads = state.has_current_reads(self.get_state(index));
+
         let mut result = task.result.lock();
         if task.status.load() != TaskStatus::Running {
             return TaskStatus::Closed;
@@ -346,7 +353,7 @@ impl<B: Batch> Schedule<B> {
             task.is_isolated.store(true, Relaxed);
             self.has_isolated_tasks.store(true, SeqCst);
             TaskStatus::Waiting
-        } else if !state.has_current_reads(self.get_state(index)) {
+        } else if !has_current_reads {
             self.record_stale_run(index, fuel)
         } else if let Some(attempt) = attempt {
             let contract_index = self.graph.nodes[index].contract_index;

@@ -21,9 +21,12 @@ const MAX_EXCESS_FAILURES: usize = 64;
 /// The committing thread cancels a later task after this long, since stale state can make it slow.
 const MAX_HELP_NS: u64 = 1_000_000;
 /// A worker that reaches no checkpoint in this time has probably been descheduled.
-const HEARTBEAT_TIMEOUT: Duration = Duration::from_micros(200);
-/// A run passes about this many checkpoints in that time.
-const HEARTBEATS_PER_TIMEOUT: u32 = 16;
+const HEARTBEAT_TIMEOUT_NS: u64 = 60_000;
+/// About the time between two checkpoints. A longer run costs more to repeat, so it gets more time.
+const NS_PER_HEARTBEAT: u64 = 8_000;
+/// The committing thread polls for this long before it sleeps, since a virtual machine can take
+/// milliseconds to wake it. It also sleeps for this long at a time.
+const MAX_POLL_NS: u64 = 300_000;
 /// The result that is this far ahead is read into the CPU cache.
 const PREFETCH_DISTANCE: usize = 4;
 
@@ -97,7 +100,21 @@ impl<B: Batch> Segment<B> {
             self.schedule.share_tasks(&mut self.ready);
         }
         self.wait_for_task(is_cancelled);
-        self.take_task()
+        let run = self.take_task();
+        if run.is_none() {
+            self.share_group();
+        }
+        run
+    }
+
+    /// Offers the rest of the current group to all threads. Its owner may have been descheduled.
+    fn share_group(&mut self) {
+        let start = self.turn_index.saturating_add(1);
+        let end = (start.next_multiple_of(GROUP_LENGTH)).min(self.schedule.tasks.len());
+        if self.turn_index < self.admitted_count.unwrap_or(usize::MAX) {
+            self.schedule.admit_tasks(start..end, &mut self.ready);
+            self.schedule.share_tasks(&mut self.ready);
+        }
     }
 
     fn take_task(&mut self) -> Option<FinishedRun<B::Output>> {
@@ -112,13 +129,26 @@ impl<B: Batch> Segment<B> {
 
     /// Waits for a running task for as long as its worker progresses, and runs later tasks meanwhile.
     fn wait_for_task(&mut self, is_cancelled: &dyn Fn() -> bool) {
-        let (schedule, mut silent_count) = (&self.schedule, 0_u32);
+        let schedule = &self.schedule;
         let task = &schedule.tasks[self.turn_index];
         let is_running = || task.status.load() == TaskStatus::Running;
+        if !is_running() {
+            return;
+        }
+        let get_elapsed_ns = schedule.block.chain.start_stopwatch();
+        let (mut heartbeat_count, mut heartbeat_ns) = (task.heartbeat.count.load(Relaxed), 0);
         while is_running() && !is_cancelled() {
+            let (count, start_ns) = (task.heartbeat.count.load(Relaxed), get_elapsed_ns());
+            let timeout_ns =
+                (NS_PER_HEARTBEAT.saturating_mul(count.into())).max(HEARTBEAT_TIMEOUT_NS);
+            if count != heartbeat_count {
+                (heartbeat_count, heartbeat_ns) = (count, start_ns);
+            } else if start_ns.saturating_sub(heartbeat_ns) > timeout_ns {
+                return;
+            }
             if let Some(index) = schedule.ready.pop_first() {
-                let get_elapsed_ns = schedule.block.chain.start_stopwatch();
-                if schedule.run_task(index, &|| get_elapsed_ns() > MAX_HELP_NS) {
+                let is_overdue = || get_elapsed_ns().saturating_sub(start_ns) > MAX_HELP_NS;
+                if schedule.run_task(index, &is_overdue) {
                     self.ready.extend(schedule.iter_ready_successors(index));
                 }
             } else if !schedule.admit_group(&mut self.ready)
@@ -126,19 +156,11 @@ impl<B: Batch> Segment<B> {
             {
                 schedule.block.writes.flush_sums();
                 task.heartbeat.needs_validation.store(true, Release);
-                let heartbeat_count = task.heartbeat.count.load(Relaxed);
-                let mut result = task.result.lock();
-                if is_running()
-                    && (task.has_stopped.wait_for(&mut result, HEARTBEAT_TIMEOUT)).timed_out()
-                {
-                    silent_count = match task.heartbeat.count.load(Relaxed) == heartbeat_count {
-                        true => silent_count.saturating_add(1),
-                        false => 0,
-                    };
-                }
-                // The run is repeated once waiting has cost as much as that will.
-                if silent_count > heartbeat_count / HEARTBEATS_PER_TIMEOUT {
-                    return;
+                if start_ns > MAX_POLL_NS {
+                    let mut result = task.result.lock();
+                    if is_running() {
+                        (task.has_stopped).wait_for(&mut result, Duration::from_nanos(MAX_POLL_NS));
+                    }
                 }
             }
             schedule.share_tasks(&mut self.ready);
