@@ -256,6 +256,27 @@ impl ConsensusStatus {
             .collect()
     }
 
+    /// Returns the leader of `view` and those that have voted for its block, unless their last status is overdue.
+    pub fn list_block_holders(&self, epoch: u64, view: u64) -> Vec<Name> {
+        let Some((config, turns)) = self
+            .state
+            .lock()
+            .turns
+            .clone()
+            .filter(|(config, _)| config.epoch == epoch)
+        else {
+            return Vec::new();
+        };
+        let (indexes, voters) = (
+            turns.update(|monitor, _| monitor.list_block_holders(view)),
+            config.list_voters(),
+        );
+        indexes
+            .into_iter()
+            .map(|index| voters[index].name)
+            .collect()
+    }
+
     /// Returns whether the leader of `view`, which is the next one, will be skipped.
     pub fn is_turn_skipped(&self, view: u64) -> bool {
         (self.get_turns()).is_some_and(|turns| {

@@ -257,11 +257,6 @@ impl EpochConfig {
         self.producers.get(usize::from(self.get_position(view)?))
     }
 
-    /// Returns [`Self::get_regular_leader`].
-    pub fn get_leader(&self, view: u64) -> Option<&Producer> {
-        self.get_regular_leader(view)
-    }
-
     /// Returns the producer that signs with `public_key`.
     pub fn find_producer(&self, public_key: &PublicKey) -> Option<&Producer> {
         self.producers

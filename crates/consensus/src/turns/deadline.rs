@@ -322,6 +322,18 @@ impl TurnMonitor {
             .collect()
     }
 
+    /// Returns the leader of `view` and those that have voted for its block, unless their last status is overdue.
+    pub fn list_block_holders(&self, view: u64) -> BTreeSet<usize> {
+        let voters = self
+            .views
+            .get(&view)
+            .into_iter()
+            .flat_map(|record| record.notarize_times.keys().copied());
+        (voters.chain([self.get_leader(view)]))
+            .filter(|index| !self.liveness.is_overdue(*index))
+            .collect()
+    }
+
     /// Returns whether `view` is current, and its leader is skipped without a wait.
     pub fn is_skipped(&self, view: u64) -> bool {
         (self.turn.as_ref()).is_some_and(|turn| turn.view == view && turn.skip_reason.is_some())

@@ -89,6 +89,15 @@ impl Liveness {
         index != self.own_index && peer.silence >= get_silence_timeout(interval)
     }
 
+    /// Returns whether `index` has missed a status. That can be a short pause, so it ends no view.
+    pub(super) fn is_overdue(&self, index: usize) -> bool {
+        let peer = &self.peers[index];
+        match peer.availability {
+            Some(_) => peer.silence > STATUS_INTERVAL + TICK,
+            None => self.is_silent(index),
+        }
+    }
+
     /// Returns whether bytes of `index` arrive while its statuses, and so its other messages, wait behind them.
     pub(super) fn has_backlog(&self, index: usize) -> bool {
         let peer = &self.peers[index];

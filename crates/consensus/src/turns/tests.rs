@@ -519,3 +519,17 @@ fn elected_leader_outlasts_a_change_of_the_schedule() {
     let leaders = [1, 2].map(|offset| fixture.monitor.elect_leader(fixture.view + offset));
     assert_eq!(leaders, [1, 12]);
 }
+
+#[test]
+fn block_holders_are_its_leader_and_its_voters_until_they_miss_a_status() {
+    let mut fixture = Fixture::new();
+    for index in [3, 4] {
+        (fixture.monitor).record_notarize_vote(index, fixture.view, fixture.now);
+    }
+    fixture.silent_indexes = vec![0, 3];
+    let holders = [100, 40].map(|duration_ms| {
+        fixture.advance_ms(duration_ms);
+        Vec::from_iter(fixture.monitor.list_block_holders(fixture.view))
+    });
+    assert_eq!(holders, [vec![0, 3, 4], vec![4]]);
+}

@@ -18,7 +18,7 @@ const INITIAL_DELAY: Duration = Duration::from_millis(150);
 const RETRY_DELAY: Duration = Duration::from_millis(300);
 /// The time after which arriving chunks or parts no longer postpone the next request.
 const MAX_POSTPONEMENT: Duration = Duration::from_millis(600);
-/// The block's leader, which may be withholding it, and two others.
+/// Several peers, because the first can be a leader that withholds its block.
 const EXPEDITED_PEER_COUNT: usize = 3;
 /// The minimum time between two blocks sent to one peer.
 const SERVE_INTERVAL: Duration = Duration::from_millis(50);
@@ -49,6 +49,8 @@ struct Fetch {
     start_time: Uptime,
     due_time: Uptime,
     request_count: usize,
+    /// The order of the peers changes with their votes, so those that had a request are named.
+    asked_peers: BTreeSet<Name>,
     /// How many peers the next request goes to.
     peer_count: usize,
     /// The bytes received from each peer that was asked.
@@ -97,6 +99,7 @@ impl BlockSync {
                 start_time: now,
                 due_time: now + INITIAL_DELAY,
                 request_count: 0,
+                asked_peers: BTreeSet::new(),
                 peer_count: 1,
                 downloads: BTreeMap::new(),
             });
@@ -163,7 +166,12 @@ impl BlockSync {
                 continue;
             }
             for _ in 0..std::mem::replace(&mut fetch.peer_count, 1).min(peers.len()) {
-                let peer = peers[fetch.request_count % peers.len()];
+                if peers.iter().all(|peer| fetch.asked_peers.contains(peer)) {
+                    fetch.asked_peers.clear();
+                }
+                let Some(&peer) = peers.iter().find(|peer| fetch.asked_peers.insert(**peer)) else {
+                    break;
+                };
                 fetch.request_count += 1;
                 fetch.downloads.insert(peer, Vec::new());
                 actions.push(SyncAction::RequestBlock {

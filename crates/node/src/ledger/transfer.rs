@@ -1,5 +1,7 @@
 //! Sends and authenticates whole blocks on the mesh.
 
+use std::time::Duration;
+
 use meterchain_chain::ChainState;
 use meterchain_consensus::Channel;
 use meterchain_crypto::verify_signature;
@@ -10,11 +12,19 @@ use crate::wire::{BlockMessage, BlockPart, Round, encode_message};
 
 const PART_BYTES: usize = 1 << 20;
 
-/// Returns the producers to ask for the block of `round`: the active ones first, led by its leader.
+/// Returns the producers to ask for the block of `round`: first the active ones that have it, and of
+/// those the nearest, since a large block takes several round trips.
 pub(super) fn list_sources(mesh: &Mesh, state: &ChainState, round: Round) -> Vec<Name> {
-    let leader = (state.schedule.get_leader(round.view)).map(|producer| producer.name);
+    let holders = mesh.status.list_block_holders(round.epoch, round.view);
     let mut peers = mesh.list_peers(&state.epoch);
-    peers.sort_by_key(|peer| (!mesh.status.is_peer_active(peer), Some(*peer) != leader));
+    peers.sort_by_cached_key(|peer| {
+        let round_trip = mesh.status.get_round_trip(peer).unwrap_or(Duration::MAX);
+        (
+            !mesh.status.is_peer_active(peer),
+            !holders.contains(peer),
+            round_trip,
+        )
+    });
     peers
 }
 

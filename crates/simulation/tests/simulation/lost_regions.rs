@@ -1,6 +1,6 @@
 //! The loss and return of a region whose producers lead one after another.
 
-use meterchain_simulation::{Scenario, Topology};
+use meterchain_simulation::{Fault, Scenario, Topology};
 
 use crate::{assert_reached, run_checked};
 
@@ -42,6 +42,41 @@ fn lost_region_costs_one_pause_and_its_return_none() {
             .into_iter()
             .any(|(_, producer)| producer.as_str() == "p0"),
         "{:?}",
+        report.producers
+    );
+}
+
+/// The farthest region loses the end of the last block of region 0, and every later vote needs it.
+#[test]
+fn voters_fetch_the_last_block_of_a_lost_region_from_the_nearest_one_that_has_it() {
+    let mut scenario = Scenario {
+        topology: Topology::create_four_regions(),
+        transfers_per_second: 20,
+        ..Scenario::new(1, 13, 13_000)
+    };
+    let mut blocks = run_checked(&scenario).producers.into_iter();
+    let (final_ms, _) = blocks
+        .find(|(time_ms, producer)| *time_ms > 4_000 && producer.as_str() == "p3")
+        .unwrap();
+    let seal_ms = final_ms / 500 * 500;
+    let machine_indexes = scenario.list_region_machines(3);
+    scenario.add_fault(
+        seal_ms,
+        125,
+        machine_indexes,
+        Fault::MessageLoss { percent: 100 },
+    );
+    scenario.cut_off_region(seal_ms + 20, 4_000, 0);
+    let report = run_checked(&scenario);
+    assert_reached(&report, "node.block_requests", 3);
+    let pairs = report
+        .producers
+        .windows(2)
+        .filter(|pair| pair[1].0 > seal_ms);
+    let gap_ms = pairs.map(|pair| pair[1].0 - pair[0].0).max();
+    assert!(
+        gap_ms <= Some(1_500),
+        "{gap_ms:?} in {:?}",
         report.producers
     );
 }
