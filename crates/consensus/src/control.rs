@@ -88,13 +88,6 @@ pub enum Body {
         /// The view that the recipient leads.
         view: u64,
     },
-    /// A vote to nullify a view that has not begun.
-    EarlyVote {
-        /// That view.
-        view: u64,
-        /// The vote, in the engine's encoding.
-        vote: Vec<u8>,
-    },
 }
 
 /// What a producer knows about the epoch. Only the certificates can be verified.
@@ -264,9 +257,6 @@ impl<A: Application> ControlActor<A> {
             }
             Body::SkipNotice { view } => self.update_monitor(&key, |monitor, index| {
                 monitor.record_skip_notice(index, view)
-            }),
-            Body::EarlyVote { view, vote } => self.update_monitor(&key, |monitor, index| {
-                monitor.record_early_vote(index, view, vote)
             }),
             Body::PollRequest { nonce } => {
                 emit_event(NodeEvent::PollRequestReceived);

@@ -31,7 +31,7 @@ use crate::layered_context::LayeredContext;
 use crate::mesh::Mesh;
 use crate::reporter::EngineReporter;
 use crate::scheme::{GatedScheme, export_certificate, get_private_key};
-use crate::turns::{TurnMonitor, Turns, ViewTimerLayer, exchange_early_votes, retransmit_votes};
+use crate::turns::{TurnMonitor, Turns, ViewTimerLayer, retransmit_votes};
 use crate::{
     Application, ChainStatus, ConsensusConfig, ConsensusError, EpochStart, Event, GateState,
     RuntimeContext,
@@ -315,11 +315,6 @@ impl<A: Application> Driver<A> {
         };
         reporter.enter_view(1);
         control.broadcast_status(Availability::Ready);
-        let (engine_votes, early_votes) = mpsc::channel(256);
-        let (task_turns, task_scheme) = (turns.clone(), scheme.clone());
-        (context.child("early_votes")).spawn(|clock| {
-            exchange_early_votes(clock, task_turns, task_scheme, control, engine_votes)
-        });
         let config = simplex::Config {
             scheme,
             elector: EpochElector(turns.clone()),
@@ -345,7 +340,7 @@ impl<A: Application> Driver<A> {
             fetch_retry_delay: Duration::from_millis(50),
             forward: ForwardPolicy::Disabled,
         };
-        let votes = self.mesh.votes.open_epoch(epoch, Some(early_votes)).await;
+        let votes = self.mesh.votes.open_epoch(epoch, None).await;
         let certificates = self
             .mesh
             .certificates

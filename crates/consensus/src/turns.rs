@@ -5,7 +5,6 @@
 //! no assumption about when a timer fires. The engine's own timeouts are out of reach.
 
 mod deadline;
-mod early_votes;
 mod liveness;
 mod reputation;
 mod signals;
@@ -23,7 +22,6 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 pub(crate) use self::deadline::TurnMonitor;
-pub(crate) use self::early_votes::exchange_early_votes;
 pub use self::liveness::Availability;
 pub use self::reputation::{ProducerReport, SkipReason};
 pub(crate) use self::signals::{retransmit_votes, send_statuses};

@@ -32,8 +32,6 @@ struct ViewRecord {
     notarize_times: BTreeMap<usize, SystemTime>,
     notarization_time: Option<SystemTime>,
     are_votes_rated: bool,
-    /// The encoded votes that were signed before the view, by signer.
-    early_votes: BTreeMap<usize, Vec<u8>>,
     /// The producers that have told this one, the leader, that they will skip the view.
     skipping_voters: BTreeSet<usize>,
     has_proposal: bool,
@@ -351,32 +349,6 @@ impl TurnMonitor {
             .filter(|view| self.predict_skip_reason(*view).is_some())
             .map(|view| (view, self.get_leader(view)))
             .collect()
-    }
-
-    /// Refuses the views of the silent leaders that follow the current one. Returns the new ones.
-    pub fn refuse_next_dead_views(&mut self) -> Vec<u64> {
-        let turn = (self.turn.iter()).filter(|_| self.is_quorum_reachable());
-        let views = turn
-            .flat_map(|turn| turn.view + 1..=turn.view + VIEW_WINDOW)
-            .take_while(|view| self.liveness.is_silent(self.get_leader(*view)))
-            .filter(|view| self.views.get(view).is_none_or(|record| !record.is_refused));
-        let views = Vec::from_iter(views);
-        views
-            .iter()
-            .for_each(|view| self.record_verdict(*view, false));
-        views
-    }
-
-    pub fn record_early_vote(&mut self, index: usize, view: u64, vote: Vec<u8>) {
-        self.update_record(view, |record| record.early_votes.extend([(index, vote)]));
-    }
-
-    /// Returns the early votes of the current view.
-    pub fn take_early_votes(&mut self) -> BTreeMap<usize, Vec<u8>> {
-        let record = (self.turn.as_ref()).and_then(|turn| self.views.get_mut(&turn.view));
-        record.map_or_else(BTreeMap::new, |record| {
-            std::mem::take(&mut record.early_votes)
-        })
     }
 
     /// Records that the producer `index` will skip `view`.
