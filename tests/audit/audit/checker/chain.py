@@ -141,10 +141,15 @@ class ChainModel:
             receipt.outcome == "rejected" for _, receipt in block.entries
         ):
             report.coverage["blocks with only rejections"] += bool(block.entries)
-            template = "{} has only rejections, but its state_root"
-            report.require_equal(
-                Promise.OVERFLOW, header.state_root, parent.state_root, template, subject
-            )
+            if self.schedule.is_changed:
+                template = "{} changes the leader schedule, but not the state_root"
+                is_new = header.state_root != parent.state_root
+                report.require(Promise.VALID_BLOCKS, is_new, template, subject)
+            else:
+                template = "{} has only rejections, but its state_root"
+                report.require_equal(
+                    Promise.OVERFLOW, header.state_root, parent.state_root, template, subject
+                )
 
     def check_certificate(self, block: Block) -> None:
         if (certificate := block.certificate) is None:

@@ -27,6 +27,7 @@ class RecordKind(IntEnum):
     SPONSORED_WINDOW = 7
     OWED_CALL = 8
     SPONSORED_UNPAID = 9
+    MISSED_TURNS = 16
 
 
 @dataclass(slots=True)
