@@ -244,22 +244,25 @@ fn long_keys_raise_the_charge_for_their_prefix_only_in_an_ordered_table() {
                     "contract call --devnet net --sender player0 {account} {action}"
                 ))
             };
-            let simulate_charge = || {
-                call_action(r#"register {"nickname":"ann"} --simulate"#)["resource_us"]
-                    .as_u64()
-                    .unwrap()
+            // From version 5 on, only a key that is itself long can have a deep path.
+            let simulate_charges = || {
+                ["ann".to_owned(), format!("ann{}", "!".repeat(199))].map(|nickname| {
+                    let action = format!(r#"register {{"nickname":"{nickname}"}} --simulate"#);
+                    call_action(&action)["resource_us"].as_u64().unwrap()
+                })
             };
-            let charge_before_us = simulate_charge();
+            let charges_before_us = simulate_charges();
             for start in [0, 100] {
                 call_action(&format!(
                     r#"fill {{"start":{start},"end":{}}}"#,
                     start + 100
                 ));
             }
-            simulate_charge() - charge_before_us
+            let charges_us = simulate_charges();
+            [0, 1].map(|index| charges_us[index] - charges_before_us[index])
         });
-    assert_eq!(hashed, 0);
-    assert!(ordered > 100, "{ordered}");
+    assert_eq!(hashed, [0, 0]);
+    assert!(ordered[0] == 0 && ordered[1] > 100, "{ordered:?}");
 }
 
 #[test]
