@@ -7,11 +7,16 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail};
+use bytes::Bytes;
 use parquet::basic::{Compression, ConvertedType, Repetition, Type as PhysicalType};
+use parquet::column::writer::{
+    ColumnCloseResult, ColumnWriter, get_column_writer, get_typed_column_writer,
+};
 use parquet::data_type::{BoolType, ByteArrayType, DataType, Int64Type};
 use parquet::file::properties::WriterProperties;
-use parquet::file::writer::{SerializedColumnWriter, SerializedFileWriter};
+use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::types::Type;
+use rayon::prelude::*;
 use serde_json::Value;
 
 use super::spool::{Column, ColumnType, Spool};
@@ -169,13 +174,13 @@ fn write_parquet(spool: &Spool, file: &File) -> anyhow::Result<usize> {
             byte_count += cells.iter().flatten().map(String::len).sum::<usize>();
             group.push(cells);
         }
-        let mut group_writer = writer.next_row_group()?;
-        for (index, column) in spool.get_columns().iter().enumerate() {
-            let Some(writer) = group_writer.next_column()? else {
-                bail!("the schema lacks column {}", column.name);
-            };
+        let (schema, properties) = (writer.schema_descr(), writer.properties());
+        let encode_column = |(index, column): (usize, &Column)| {
+            let mut buffer = TrackedWrite::new(Vec::new());
+            let pages = Box::new(SerializedPageWriter::new(&mut buffer));
+            let writer = get_column_writer(schema.column(index), properties.clone(), pages);
             let cells = group.iter().map(|row| row[index].as_deref());
-            match column.column_type {
+            let metadata = match column.column_type {
                 ColumnType::Boolean => {
                     write_column::<BoolType>(writer, cells, |text| text.parse().ok())
                 }
@@ -191,19 +196,31 @@ fn write_parquet(spool: &Spool, file: &File) -> anyhow::Result<usize> {
                 }),
             }
             .with_context(|| format!("cannot write the column {}", column.name))?;
+            anyhow::Ok((Bytes::from(buffer.into_inner()?), metadata))
+        };
+        let chunks = spool
+            .get_columns()
+            .par_iter()
+            .enumerate()
+            .map(encode_column);
+        let chunks = chunks.collect::<anyhow::Result<Vec<_>>>()?;
+        let mut group_writer = writer.next_row_group()?;
+        for (bytes, metadata) in chunks {
+            group_writer.append_column(&bytes, metadata)?;
         }
         group_writer.close()?;
         row_count += group.len();
+        group.into_par_iter().for_each(drop);
     }
     writer.close()?;
     Ok(row_count)
 }
 
 fn write_column<'a, T: DataType>(
-    mut writer: SerializedColumnWriter,
+    writer: ColumnWriter,
     cells: impl Iterator<Item = Option<&'a str>>,
     parse_cell: fn(&str) -> Option<T::T>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<ColumnCloseResult> {
     let (mut values, mut definition_levels) = (Vec::new(), Vec::new());
     for cell in cells {
         definition_levels.push(cell.is_some().into());
@@ -211,7 +228,8 @@ fn write_column<'a, T: DataType>(
             values.push(parse_cell(text).with_context(|| format!("{text} has another type"))?);
         }
     }
-    (writer.typed::<T>()).write_batch(&values, Some(&definition_levels), None)?;
+    let mut writer = get_typed_column_writer::<T>(writer);
+    writer.write_batch(&values, Some(&definition_levels), None)?;
     Ok(writer.close()?)
 }
 
