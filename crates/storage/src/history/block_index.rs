@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meterchain_types::{Block, Hash, SignedTransaction, encode, encode_into, get_encoded_length};
 
 use super::record::RecordLocation;
+use super::totals::BlockTotals;
 
 const TYPICAL_ENTRY_BYTES: usize = 288;
 const PREFETCH_LENGTH: usize = 64;
@@ -56,13 +57,16 @@ impl Posting {
     pub const ENCODED_BYTES: u32 = 16;
 }
 
-/// A block's index in memory: 12 bytes for each transaction.
+/// A block's index in memory: 12 to 16 bytes for each transaction.
 pub(super) struct BlockIndex {
     pub row: BlockRow,
     id_keys: Vec<u32>,
     sender_keys: Vec<u32>,
     /// The start of each entry within the encoded block, then the end of the last.
     entry_offsets: Vec<u32>,
+    /// The indexes of the entries that have a sponsor or an event. No other can have a tag.
+    tagged_indexes: Vec<u32>,
+    pub totals: BlockTotals,
 }
 
 impl BlockIndex {
@@ -86,6 +90,8 @@ impl BlockIndex {
             id_keys: Vec::with_capacity(entry_count),
             sender_keys: Vec::with_capacity(entry_count),
             entry_offsets: Vec::with_capacity(entry_count + 1),
+            tagged_indexes: Vec::new(),
+            totals: BlockTotals::default(),
         };
         let mut payload = encode(&(&block.header, entry_count as u32));
         payload.reserve(entry_count * TYPICAL_ENTRY_BYTES);
@@ -96,6 +102,10 @@ impl BlockIndex {
             let transaction = &entry.transaction;
             index.row.min_expiry_slot = index.row.min_expiry_slot.min(transaction.expiry_slot);
             index.row.max_expiry_slot = index.row.max_expiry_slot.max(transaction.expiry_slot);
+            if transaction.options.sponsor.is_some() || !entry.receipt.events.is_empty() {
+                index.tagged_indexes.push(index.id_keys.len() as u32);
+            }
+            index.totals.add_receipt(&entry.receipt);
             index.id_keys.push(compute_key(&transaction.id().0));
             index
                 .sender_keys
@@ -109,6 +119,16 @@ impl BlockIndex {
             "a block is encoded as header, entry count, entries"
         );
         (payload, index)
+    }
+
+    /// Returns the bytes within the encoded block of each entry that can have a tag.
+    pub fn list_tagged_entries(&self) -> Vec<Range<u32>> {
+        let get_range = |index: usize| self.entry_offsets[index]..self.entry_offsets[index + 1];
+        Vec::from_iter(
+            self.tagged_indexes
+                .iter()
+                .map(|index| get_range(*index as usize)),
+        )
     }
 
     pub fn get_keys(&self, table: Table) -> &[u32] {

@@ -14,43 +14,50 @@ pub(super) struct PlainEntry {
     pub receipt: Receipt,
 }
 
+impl PlainEntry {
+    /// Decodes the entry that starts at `offset` of the encoded `block`.
+    pub fn decode_at(block: &[u8], offset: u32) -> io::Result<Self> {
+        let mut unread_bytes = block.get(offset as usize..).unwrap_or_default();
+        let (body, authorizations, receipt) = BorshDeserialize::deserialize(&mut unread_bytes)?;
+        Ok(Self {
+            range: offset..(block.len() - unread_bytes.len()) as u32,
+            body,
+            authorizations,
+            receipt,
+        })
+    }
+}
+
 pub(super) struct BlockReader<'a> {
     pub header: SignedHeader,
-    /// After the last entry of a final block, this is its encoded certificate.
-    pub unread_bytes: &'a [u8],
+    block: &'a [u8],
+    offset: u32,
     unread_count: u32,
-    length: usize,
 }
 
 impl<'a> BlockReader<'a> {
-    pub fn new(mut bytes: &'a [u8]) -> io::Result<Self> {
-        let length = bytes.len();
-        let (header, unread_count) = BorshDeserialize::deserialize(&mut bytes)?;
+    pub fn new(block: &'a [u8]) -> io::Result<Self> {
+        let mut unread_bytes = block;
+        let (header, unread_count) = BorshDeserialize::deserialize(&mut unread_bytes)?;
         Ok(Self {
             header,
-            unread_bytes: bytes,
+            block,
+            offset: (block.len() - unread_bytes.len()) as u32,
             unread_count,
-            length,
         })
-    }
-
-    fn get_offset(&self) -> u32 {
-        (self.length - self.unread_bytes.len()) as u32
     }
 
     pub fn read_entry(&mut self) -> io::Result<Option<PlainEntry>> {
         let Some(unread_count) = self.unread_count.checked_sub(1) else {
             return Ok(None);
         };
-        let start = self.get_offset();
-        let (body, authorizations, receipt) =
-            BorshDeserialize::deserialize(&mut self.unread_bytes)?;
-        self.unread_count = unread_count;
-        Ok(Some(PlainEntry {
-            range: start..self.get_offset(),
-            body,
-            authorizations,
-            receipt,
-        }))
+        let entry = PlainEntry::decode_at(self.block, self.offset)?;
+        (self.offset, self.unread_count) = (entry.range.end, unread_count);
+        Ok(Some(entry))
+    }
+
+    /// After the last entry of a final block, this is its encoded certificate.
+    pub fn get_unread_bytes(&self) -> &[u8] {
+        &self.block[self.offset as usize..]
     }
 }

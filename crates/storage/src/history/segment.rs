@@ -147,6 +147,17 @@ impl Segment {
         )
     }
 
+    /// Runs `read` on the index of the block at `height`, if that is still in memory.
+    pub fn read_block_index<T>(
+        &self,
+        height: u64,
+        read: impl FnOnce(&BlockIndex) -> T,
+    ) -> Option<T> {
+        let index = self.index.read();
+        let block_index = height.checked_sub(index.summary.heights.start)?;
+        index.blocks.get(block_index as usize).map(read)
+    }
+
     /// Returns the entries that may have the id `id`.
     pub fn find_by_id(&self, id: &TransactionId) -> Result<Vec<Posting>> {
         let (key, expiry_slot) = (compute_key(&id.0), id.expiry_slot());

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::HistoryStore;
 use super::block_index::compute_key;
-use super::block_reader::BlockReader;
+use super::block_reader::{BlockReader, PlainEntry};
 use super::error::{HistoryError, Result};
 use super::pack::append_tags;
 use super::totals::BlockTotals;
@@ -122,13 +122,31 @@ impl HistoryStore {
             (catalog.locate_block(height)?).ok_or(HistoryError::HeightUnavailable { height })?;
         let (bytes, mut tags) = (log.read_payload(row.block)?, BlockTags::default());
         let report_corruption = |error| log.report_corruption(row.block.offset, error);
-        let mut reader = BlockReader::new(&bytes).map_err(report_corruption)?;
-        while let Some(entry) = reader.read_entry().map_err(report_corruption)? {
+        let index = (catalog.get_segment(height))
+            .read_block_index(height, |index| (index.list_tagged_entries(), index.totals));
+        let mut add_entry = |entry: PlainEntry| -> Result<()> {
             let keys = list_tag_keys(source, row.slot, (&entry.body, &entry.receipt), None)?;
             tags.add_postings(&keys, &entry.range);
             tags.totals.add_receipt(&entry.receipt);
+            Ok(())
+        };
+        match &index {
+            Some((ranges, _)) => {
+                for range in ranges {
+                    add_entry(
+                        PlainEntry::decode_at(&bytes, range.start).map_err(report_corruption)?,
+                    )?;
+                }
+            }
+            None => {
+                let mut reader = BlockReader::new(&bytes).map_err(report_corruption)?;
+                while let Some(entry) = reader.read_entry().map_err(report_corruption)? {
+                    add_entry(entry)?;
+                }
+            }
         }
         let entry_count = tags.totals.transaction_count as usize;
+        tags.totals = index.map_or(tags.totals, |(_, totals)| totals);
         Ok((self.0.log_tags.insert_block(height, tags), entry_count))
     }
 

@@ -115,7 +115,7 @@ impl PackWriter {
         self.add_batch(&mut batch, predictor, source, &mut tags)?;
         let header_start = self.headers.len() as u32;
         encode_into(&reader.header, &mut self.headers);
-        self.headers.extend(reader.unread_bytes);
+        self.headers.extend(reader.get_unread_bytes());
         self.directory.blocks.push(PackedBlock {
             predictor,
             max_expiry_slot,

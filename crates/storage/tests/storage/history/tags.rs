@@ -335,3 +335,11 @@ fn a_failure_or_a_power_loss_while_a_pack_grows_changes_no_answer() {
         compare_totals(&store, &chain);
     }
 }
+
+#[test]
+fn tags_and_totals_of_the_active_segment_come_from_its_index_in_memory() {
+    let (chain, (_, store)) = (create_tagged_chain(50), create_store(&[], &create_config()));
+    store.append_final(&chain).unwrap();
+    compare_searches(&store, &chain);
+    compare_totals(&store, &chain);
+}
