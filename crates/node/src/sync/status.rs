@@ -44,7 +44,7 @@ impl StatusPublisher {
             }),
             ..SyncPhase::Starting.into()
         };
-        let (mut tracker, mut is_ready, mut is_lagging) = (SyncTracker::default(), false, false);
+        let (mut tracker, mut is_ready) = (SyncTracker::default(), false);
         let start_height = self.history.get_final_height()?.unwrap_or_default();
         loop {
             tokio::select! {
@@ -69,13 +69,13 @@ impl StatusPublisher {
                     .record_proven_time(time_us.saturating_sub(EARLY_VOTE_TIME.as_micros() as u64));
             }
             let mut status = create_local_status(&state, self.producer_key);
-            let verdict = tracker.record_observation(self.observe_node(&status, start_height));
+            let observation = self.observe_node(&status, start_height);
+            let has_unapplied_block = observation.peer_height > Some(observation.height);
+            let verdict = tracker.record_observation(observation);
             log_phase_change(report.phase, verdict.phase, status.header.height);
             (report.phase, report.max_delay) = (verdict.phase, verdict.max_delay);
             self.listener.publish_sync_report(report.clone());
-            if std::mem::replace(&mut is_lagging, verdict.is_lagging) != is_lagging {
-                self.history.set_packing_deferred(is_lagging);
-            }
+            (self.history).set_packing_deferred(has_unapplied_block || verdict.is_lagging);
             is_ready = verdict.is_ready;
             (status.is_ready, status.quorum_delay) = (is_ready, verdict.reported_delay);
             self.local_status.send_if_modified(|previous| {

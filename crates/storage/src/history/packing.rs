@@ -57,7 +57,8 @@ impl PackCache {
 }
 
 impl HistoryStore {
-    /// Lets a few packs wait, so that a node that lags spends its processor on catching up.
+    /// Stops packing after the current block until a few packs wait, so that a node that is behind
+    /// spends its processor on catching up.
     pub fn set_packing_deferred(&self, is_deferred: bool) {
         (self.0.is_packing_deferred).store(is_deferred, Ordering::Relaxed);
     }
@@ -119,21 +120,23 @@ impl HistoryStore {
         source: Option<&dyn TopicSource>,
     ) -> Result<Option<PackWriter>> {
         let config = &self.0.config;
-        let deferred_block_count = match self.0.is_packing_deferred.load(Ordering::Relaxed) {
-            true => MAX_DEFERRED_PACK_COUNT * config.pack_block_count,
-            false => 0,
+        let get_end_height = || {
+            let deferred_block_count = match self.0.is_packing_deferred.load(Ordering::Relaxed) {
+                true => MAX_DEFERRED_PACK_COUNT * config.pack_block_count,
+                false => 0,
+            };
+            (self.get_catalog().get_heights().end)
+                .saturating_sub(deferred_block_count)
+                .min(source.map_or(u64::MAX, |source| source.get_height().saturating_add(1)))
+                .min(heights.end)
         };
-        let end_height = (self.get_catalog().get_heights().end)
-            .saturating_sub(deferred_block_count)
-            .min(source.map_or(u64::MAX, |source| source.get_height().saturating_add(1)))
-            .min(heights.end);
-        if source.is_none() && end_height < heights.end {
+        if source.is_none() && get_end_height() < heights.end {
             return Ok(None);
         }
         let next_height = writer
             .as_ref()
             .map_or(heights.start, |writer| writer.heights.end);
-        for height in next_height..end_height {
+        for height in (next_height..).take_while(|height| *height < get_end_height()) {
             // The block log needs the reserve more than a pack does.
             self.check_free_space(
                 (config.min_free_bytes).saturating_add(config.min_free_bytes / 2),

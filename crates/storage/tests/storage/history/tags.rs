@@ -1,5 +1,6 @@
 //! Searches by sponsor and by topic.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meterchain_storage::{
@@ -7,6 +8,7 @@ use meterchain_storage::{
     TopicSource,
 };
 use meterchain_types::*;
+use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -342,4 +344,26 @@ fn tags_and_totals_of_the_active_segment_come_from_its_index_in_memory() {
     store.append_final(&chain).unwrap();
     compare_searches(&store, &chain);
     compare_totals(&store, &chain);
+}
+
+#[test]
+fn packing_stops_after_the_block_during_which_it_is_deferred() {
+    struct DeferringTopics(HistoryStore, Mutex<BTreeSet<u64>>);
+    impl TopicSource for DeferringTopics {
+        fn get_height(&self) -> u64 {
+            u64::MAX
+        }
+
+        fn list_topics(&self, slot: u64, event: &Event) -> Result<Vec<String>, LocalFault> {
+            self.0.set_packing_deferred(true);
+            self.1.lock().insert(slot);
+            ALL_TOPICS.list_topics(slot, event)
+        }
+    }
+    let (_, store) = create_store(&create_tagged_chain(6), &create_config());
+    let source = DeferringTopics(store.clone(), Mutex::default());
+    assert_eq!(store.pack_blocks_with_tags(&source), Ok(false));
+    assert_eq!(*source.1.lock(), [get_block_slot(1)].into());
+    store.set_packing_deferred(false);
+    assert_eq!(store.pack_blocks_with_tags(ALL_TOPICS), Ok(true));
 }
