@@ -7,20 +7,19 @@ use std::time::Duration;
 
 use commonware_runtime::{Clock, Spawner};
 use meterchain_crypto::TransactionVerifier;
-use meterchain_platform::{Clocks, WorkerPool};
+use meterchain_platform::{Clocks, Job, WorkerPool};
 use meterchain_types::{Refusal, SignedTransaction};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
+use crate::checks::CheckedBatch;
 use crate::cpu_budget::CpuBudget;
 use crate::{AdmissionResult, Mempool, Origin};
 
 /// Requests of up to this encoded size have their own queue, so bulk traffic cannot delay them.
 const SMALL_REQUEST_BYTES: usize = 4_096;
-/// A batch takes requests from each queue until it has this many transactions from it for each thread.
+/// A batch takes requests from each queue until it has this many transactions from it.
 const BATCH_SIZE: usize = 512;
-/// A batch is not divided into smaller parts, whose signatures would cost more.
-const MIN_PART_SIZE: usize = 256;
 /// While the queues keep up, batches start this far apart. Verifying larger batches nearly halves
 /// the cost of a signature.
 const TICK: Duration = Duration::from_millis(8);
@@ -71,7 +70,7 @@ pub struct Admission {
 }
 
 impl Admission {
-    /// Starts the task on a dedicated thread of `context`. Large batches are checked on half as
+    /// Starts the task on a dedicated thread of `context`. A backlog is checked on half as
     /// many threads as `verifier` has, which execution does not share.
     pub fn start(
         context: impl Spawner + Clock,
@@ -158,6 +157,21 @@ struct Worker {
     queues: [VecDeque<Request>; 2],
 }
 
+/// The requests of one batch, after its checks.
+struct CheckedRequests {
+    requests: Vec<Request>,
+    checked: CheckedBatch,
+    signature_us: u64,
+    other_us: u64,
+}
+
+fn list_transactions(requests: &[Request]) -> Vec<(&SignedTransaction, Origin)> {
+    let transactions = requests.iter().flat_map(|request| {
+        (request.transactions.iter()).map(|transaction| (transaction, request.origin))
+    });
+    transactions.collect()
+}
+
 impl Worker {
     async fn run(mut self, clock: impl Clock, mut receiver: mpsc::UnboundedReceiver<Request>) {
         loop {
@@ -167,24 +181,46 @@ impl Worker {
                 };
                 self.enqueue_request(request);
             }
-            while let Ok(request) = receiver.try_recv() {
-                self.enqueue_request(request);
+            let start_time = clock.current();
+            let mut pause = self.answer_queues(&mut receiver);
+            if self.is_idle() {
+                let elapsed = (clock.current().duration_since(start_time)).unwrap_or_default();
+                pause = pause.max(TICK.saturating_sub(elapsed));
             }
-            let requests = self.take_batch();
-            let (start_time, has_backlog) = (clock.current(), !self.is_idle());
-            let busy_us = self.answer_requests(requests);
-            let elapsed = (clock.current().duration_since(start_time)).unwrap_or_default();
-            let min_pause = match has_backlog {
-                true => Duration::ZERO,
-                false => TICK.saturating_sub(elapsed),
-            };
-            let pause = self
-                .budget
-                .charge_work(busy_us, self.clocks.wall.now_us())
-                .max(min_pause);
             if !pause.is_zero() {
                 clock.sleep(pause).await;
             }
+        }
+    }
+
+    /// Answers batches in order until the queues are empty, or until the budget requires the pause
+    /// that it returns. The other threads check the following batches meanwhile.
+    fn answer_queues(&mut self, receiver: &mut mpsc::UnboundedReceiver<Request>) -> Duration {
+        let max_job_count = match self.threads.thread_count() {
+            1 => 1,
+            thread_count => thread_count + 1,
+        };
+        let (mut jobs, mut pause) = (VecDeque::new(), Duration::ZERO);
+        loop {
+            while pause.is_zero() && !self.is_idle() && jobs.len() < max_job_count {
+                while let Ok(request) = receiver.try_recv() {
+                    self.enqueue_request(request);
+                }
+                let requests = self.take_batch();
+                // A single batch is not worth waking another thread.
+                let is_single = jobs.is_empty() && self.is_idle();
+                let threads = if is_single {
+                    &WorkerPool::inline()
+                } else {
+                    &self.threads
+                };
+                jobs.push_back(self.start_checks(threads, requests));
+            }
+            let Some(job) = jobs.pop_front() else {
+                return pause;
+            };
+            let busy_us = self.answer_requests(job.wait());
+            pause = self.budget.charge_work(busy_us, self.clocks.wall.now_us());
         }
     }
 
@@ -200,7 +236,7 @@ impl Worker {
         let mut requests = Vec::new();
         for queue in &mut self.queues {
             let mut transaction_count = 0;
-            while transaction_count < BATCH_SIZE * self.threads.thread_count()
+            while transaction_count < BATCH_SIZE
                 && let Some(request) = queue.pop_front()
             {
                 transaction_count += request.transactions.len();
@@ -210,56 +246,44 @@ impl Worker {
         requests
     }
 
-    /// Returns the time to charge. Signature checks count in full, and the rest in proportion to the
-    /// cores that it occupies. Admitted transactions are exempt, since the pool's windows bound them.
-    fn answer_requests(&self, requests: Vec<Request>) -> u64 {
-        let wall_clock = &self.clocks.wall;
-        let start_us = wall_clock.now_us();
-        self.mempool.set_time(start_us);
-        let batch: Vec<_> = requests
-            .iter()
-            .flat_map(|request| {
-                request
-                    .transactions
-                    .iter()
-                    .map(|transaction| (transaction, request.origin))
-            })
-            .collect();
-        let part_count = (batch.len() / MIN_PART_SIZE).clamp(1, self.threads.thread_count());
-        let parts = self
-            .threads
-            .map(batch.chunks(batch.len().div_ceil(part_count)), |part| {
-                let mut signature_us = 0;
-                let checked = self.mempool.check_batch(part, |transactions| {
-                    let start_us = wall_clock.now_us();
-                    let verdicts = self.verifier.verify(transactions);
-                    signature_us = wall_clock.now_us().saturating_sub(start_us);
-                    verdicts
-                });
-                (part, checked, signature_us)
+    fn start_checks(&self, threads: &WorkerPool, requests: Vec<Request>) -> Job<CheckedRequests> {
+        let (mempool, verifier) = (self.mempool.clone(), self.verifier.clone());
+        let wall_clock = self.clocks.wall.clone();
+        mempool.set_time(wall_clock.now_us());
+        threads.spawn_job(move || {
+            let (start_us, mut signature_us) = (wall_clock.now_us(), 0);
+            let checked = mempool.check_batch(&list_transactions(&requests), |transactions| {
+                let start_us = wall_clock.now_us();
+                let verdicts = verifier.verify(transactions);
+                signature_us = wall_clock.now_us().saturating_sub(start_us);
+                verdicts
             });
-        let (mut results, mut charged_count, mut signature_us) = (Vec::new(), batch.len(), 0);
-        for (part, checked, part_signature_us) in parts {
-            let (part_results, inserted_count) = self.mempool.commit_batch(part, checked);
-            results.extend(part_results);
-            charged_count -= inserted_count;
-            signature_us = signature_us.max(part_signature_us);
-        }
-        let charged_percent = (charged_count * 100).div_ceil(batch.len()) as u64;
+            let total_us = wall_clock.now_us().saturating_sub(start_us);
+            CheckedRequests {
+                requests,
+                checked,
+                signature_us,
+                other_us: total_us.saturating_sub(signature_us),
+            }
+        })
+    }
+
+    /// Returns the time to charge: that of the signature checks for each checking thread, and that of
+    /// the others for each core. Admitted transactions are exempt, since the pool's windows bound them.
+    fn answer_requests(&self, checks: CheckedRequests) -> u64 {
+        let batch = list_transactions(&checks.requests);
+        let (results, inserted_count) = self.mempool.commit_batch(&batch, checks.checked);
+        let charged_percent = ((batch.len() - inserted_count) * 100).div_ceil(batch.len()) as u64;
         let mut results = results.into_iter();
-        for request in requests {
+        for request in checks.requests {
             drop(request.queue_space);
             // The caller may have disconnected; its transactions stay admitted.
             let _ = request
                 .reply
                 .send(results.by_ref().take(request.transactions.len()).collect());
         }
-        let other_us = wall_clock
-            .now_us()
-            .saturating_sub(start_us)
-            .saturating_sub(signature_us);
-        let busy_us = signature_us
-            .saturating_add(other_us.saturating_mul(part_count as u64) / self.core_count);
+        let busy_us = (checks.signature_us / self.threads.thread_count() as u64)
+            .saturating_add(checks.other_us / self.core_count);
         busy_us.saturating_mul(charged_percent) / 100
     }
 }

@@ -142,7 +142,11 @@ impl Mempool {
     ) -> (Vec<AdmissionResult>, usize) {
         let (mut checks, mut inserted_count) = (checked.checks, 0);
         if checks.iter().any(Check::is_ok) {
+            let passed = batch.iter().zip(&checks).filter(|(_, check)| check.is_ok());
+            let transactions = passed.map(|((transaction, _), _)| *transaction);
+            SignedTransaction::prefetch_all(transactions.clone());
             let _finalization = self.finalization.read();
+            self.pool.read().entries.prefetch_indexes(transactions);
             let mut pool = self.pool.write();
             refine_checks(&mut checks, batch, |transaction, origin, mut limits| {
                 let has_entry = pool.entries.contains(&transaction.id());

@@ -1,6 +1,7 @@
 //! The pooled transactions, their pending bills and the capacity limits.
 
 use std::collections::BTreeMap;
+use std::hint::black_box;
 
 use ahash::{HashMap, HashSet};
 use meterchain_types::{
@@ -164,6 +165,16 @@ impl Entries {
     /// Returns the entries of `lane` by sequence number.
     pub fn get_lane(&self, lane: Lane) -> &BTreeMap<u64, Entry> {
         &self.queues[lane as usize]
+    }
+
+    /// Reads what inserting `transactions` looks up into the CPU cache. These misses overlap.
+    pub fn prefetch_indexes<'a>(&self, transactions: impl Iterator<Item = &'a SignedTransaction>) {
+        for transaction in transactions {
+            black_box((
+                self.contains(&transaction.id()),
+                self.get_sender_count(&transaction.sender),
+            ));
+        }
     }
 
     /// Returns the sequence number of the next entry.

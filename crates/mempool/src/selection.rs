@@ -44,6 +44,7 @@ pub struct Selected {
 /// each sender an equal share by estimated cost. Every second entry is the oldest overdue one.
 pub struct Cursor {
     lane: Lane,
+    keeps_arrival_order: bool,
     next_sequence: u64,
     end_sequence: u64,
     /// The entries that are visited and not yet returned.
@@ -85,6 +86,7 @@ impl Cursor {
     pub fn new(lane: Lane) -> Self {
         Self {
             lane,
+            keeps_arrival_order: false,
             next_sequence: 0,
             end_sequence: u64::MAX,
             queue: FairQueue::default(),
@@ -101,6 +103,15 @@ impl Cursor {
     pub fn limit_to_first(self, admitted_count: u64) -> Self {
         Self {
             end_sequence: admitted_count,
+            ..self
+        }
+    }
+
+    /// Makes a selection that has room for all remaining entries return them in the order of arrival,
+    /// at a fraction of the cost.
+    pub fn keep_arrival_order(self) -> Self {
+        Self {
+            keeps_arrival_order: true,
             ..self
         }
     }
@@ -134,7 +145,7 @@ impl Cursor {
         let position = Position {
             sequence,
             is_expensive,
-            is_overdue: self.lane == Lane::Light && pool.control.is_overdue(entry.first_slot),
+            is_overdue: self.is_overdue(pool, entry),
         };
         self.queue.push(entry.sender, estimate, sequence, position);
         if is_expensive {
@@ -174,6 +185,57 @@ impl Cursor {
         limit: SelectionLimit,
         skip: impl Fn(&TransactionId) -> bool,
     ) -> Vec<Selected> {
+        let selected = (self.select_all(pool, limit, &skip))
+            .unwrap_or_else(|| self.select_fairly(pool, limit, skip));
+        SignedTransaction::prefetch_all(selected.iter().map(|entry| &entry.transaction));
+        let create_selected = |entry: &Entry| Selected {
+            transaction: entry.transaction.clone(),
+            is_overdue: self.is_overdue(pool, entry),
+        };
+        selected.into_iter().map(create_selected).collect()
+    }
+
+    fn is_overdue(&self, pool: &Pool, entry: &Entry) -> bool {
+        self.lane == Lane::Light && pool.control.is_overdue(entry.first_slot)
+    }
+
+    /// Returns all remaining entries, if their order does not matter.
+    fn select_all<'a>(
+        &mut self,
+        pool: &'a Pool,
+        limit: SelectionLimit,
+        skip: impl Fn(&TransactionId) -> bool,
+    ) -> Option<Vec<&'a Entry>> {
+        if !self.keeps_arrival_order
+            || self.queue.get_item_count() + self.requeued_sequences.len() > 0
+        {
+            return None;
+        }
+        let (mut selected, mut byte_count) = (Vec::new(), 0);
+        let entries = pool
+            .entries
+            .get_lane(self.lane)
+            .range(self.next_sequence..self.end_sequence);
+        for (sequence, entry) in entries.filter(|(_, entry)| !skip(&entry.id)) {
+            if selected.is_empty() {
+                self.next_sequence = *sequence;
+            }
+            if selected.len() >= limit.count || byte_count >= limit.bytes {
+                return None;
+            }
+            byte_count += entry.byte_count;
+            selected.push(entry);
+        }
+        self.next_sequence = self.end_sequence.min(pool.entries.get_next_sequence());
+        Some(selected)
+    }
+
+    fn select_fairly<'a>(
+        &mut self,
+        pool: &'a Pool,
+        limit: SelectionLimit,
+        skip: impl Fn(&TransactionId) -> bool,
+    ) -> Vec<&'a Entry> {
         let (lane, costs) = (pool.entries.get_lane(self.lane), pool.ledger.read_costs());
         for sequence in std::mem::take(&mut self.requeued_sequences) {
             if let Some(entry) = lane.get(&sequence) {
@@ -197,14 +259,9 @@ impl Cursor {
                 .filter(|entry| !skip(&entry.id))
             {
                 byte_count += entry.byte_count;
-                selected.push((&entry.transaction, position.is_overdue));
+                selected.push(entry);
             }
         }
-        SignedTransaction::prefetch_all(selected.iter().map(|(transaction, _)| *transaction));
-        let create_selected = |(transaction, is_overdue): (&SignedTransaction, _)| Selected {
-            transaction: transaction.clone(),
-            is_overdue,
-        };
-        selected.into_iter().map(create_selected).collect()
+        selected
     }
 }

@@ -2,9 +2,11 @@ use std::slice::from_ref;
 
 use commonware_runtime::{Runner, deterministic};
 use futures::future::join_all;
+use meterchain_crypto::TransactionVerifier;
 use meterchain_mempool::{
     Admission, AdmissionConfig, AdmissionResult, MempoolConfig, MempoolStatus, Origin,
 };
+use meterchain_platform::WorkerPool;
 use meterchain_types::{ErrorCode, Name, Refusal, SignedTransaction, Sponsorship, SystemAction};
 
 use crate::fixture::*;
@@ -237,6 +239,38 @@ fn concurrent_callers_get_their_own_answers() {
         }))
         .await;
         assert_eq!(*node.mempool.subscribe().borrow(), (0..59).sum::<u64>());
+    });
+}
+
+#[test]
+fn several_threads_admit_a_backlog_in_order_and_within_the_allowance() {
+    deterministic::Runner::default().start(|context| async {
+        let node = TestNode::with_defaults();
+        let verifier = TransactionVerifier::new(node.chain.id(), WorkerPool::new(8).unwrap());
+        let (mempool, clocks) = (
+            node.mempool.clone(),
+            meterchain_testkit::create_steady_clocks(0, 0),
+        );
+        let admission = Admission::start(
+            context,
+            mempool,
+            verifier,
+            clocks,
+            AdmissionConfig::default(),
+        );
+        let players = (0..299).map(|index| index % 50).chain([LIMITED_PLAYER]);
+        let requests = Vec::from_iter((0..12).map(|_| node.sign_calls(players.clone(), "play")));
+        let submissions =
+            (requests.iter()).map(|request| admission.submit(request.clone(), Origin::Client));
+        let mut expected = Vec::new();
+        for (index, results) in join_all(submissions).await.iter().enumerate() {
+            let admitted_count = if index < 3 { 300 } else { 299 };
+            let mut codes = vec!["pending"; admitted_count];
+            codes.resize(300, "pending_limit");
+            assert_eq!(get_codes(results), codes);
+            expected.extend_from_slice(&requests[index][..admitted_count]);
+        }
+        assert!(node.mempool.list_arrivals(&mut 0) == expected);
     });
 }
 

@@ -110,3 +110,18 @@ fn every_second_entry_is_the_oldest_overdue_one() {
     let overdue = selection.iter().filter(|selected| selected.is_overdue);
     assert!(overdue.map(|selected| &selected.transaction).eq(&backlog));
 }
+
+#[test]
+fn arrival_order_is_kept_only_while_a_selection_has_room_for_everything() {
+    let (node, mut cursor) = (
+        TestNode::with_defaults(),
+        Cursor::default().keep_arrival_order(),
+    );
+    let [first, second] = [[0, 0, 1], [2, 2, 3]].map(|players| node.sign_calls(players, "play"));
+    submit_pending(&node, &first);
+    assert_eq!(node.mempool.select(&mut cursor, 3, |_| false), first);
+    submit_pending(&node, &second);
+    let selections = [2, 9, 9].map(|count| node.mempool.select(&mut cursor, count, |_| false));
+    let [early, late, other] = second.try_into().unwrap();
+    assert_eq!(selections, [vec![early, other], vec![late], Vec::new()]);
+}

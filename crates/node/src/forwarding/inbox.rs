@@ -155,7 +155,7 @@ impl Inbox {
             protocol_version: parent.epoch.protocol_version,
             parent_slot: parent.header.slot,
             parent_history: parent.history.clone(),
-            cursors: Mutex::new(Lane::ALL.map(Cursor::new)),
+            cursors: Mutex::new(Lane::ALL.map(|lane| Cursor::new(lane).keep_arrival_order())),
         });
         let mut queues = self.0.queues.lock();
         if queues

@@ -43,15 +43,20 @@ impl Offers {
     /// Starts a traversal of the first `admitted_count` transactions that the pool admits.
     pub fn new(admitted_count: u64) -> Self {
         Self {
-            cursors: Lane::ALL.map(|lane| Cursor::new(lane).limit_to_first(admitted_count)),
+            cursors: Lane::ALL.map(|lane| {
+                Cursor::new(lane)
+                    .keep_arrival_order()
+                    .limit_to_first(admitted_count)
+            }),
         }
     }
 
     /// Like [`Self::new`], but `admitted_count` limits only the light lane.
     pub fn for_backlog(admitted_count: u64) -> Self {
         let mut offers = Self::new(u64::MAX);
-        offers.cursors[Lane::Light as usize] =
-            Cursor::new(Lane::Light).limit_to_first(admitted_count);
+        offers.cursors[Lane::Light as usize] = Cursor::new(Lane::Light)
+            .keep_arrival_order()
+            .limit_to_first(admitted_count);
         offers
     }
 
