@@ -1,7 +1,7 @@
 //! Refuses what blocks would not take within a few seconds.
 //!
-//! Nothing is refused until transactions are *late*: three blocks have passed them over, not counting
-//! what missed slots explain. Their senders then get a *window*, a multiple of what recent blocks
+//! Nothing is refused until transactions are *late*: three blocks have passed them over, and no missed
+//! slots explain the backlog. Their senders then get a *window*, a multiple of what recent blocks
 //! took from them. If many senders are late, the whole pool gets one too, of
 //! which a sender may fill less the more it has sent lately.
 
@@ -37,9 +37,13 @@ const USAGE_PERIOD_SLOTS: u64 = 8;
 const WINDOW_LIFETIME_BLOCKS: u8 = 8;
 /// While the backlog shrinks, a transaction is late only this many slots later.
 const SHRINKING_SLOT_COUNT: u64 = 4;
-/// What remains after each other block of the extra wait that missed slots explain.
-const PAUSE_DECAY: f64 = 15.0 / 16.0;
-const MAX_PAUSE_SLOTS: f64 = 64.0;
+/// A missed slot explains a backlog of this many blocks, since the next ones are small and
+/// players move between nodes.
+const BLOCKS_PER_MISSED_SLOT: f64 = 2.0;
+/// What remains of that allowance after each block while it is in use, and at other times.
+const PAUSE_DECAYS: [f64; 2] = [63.0 / 64.0, 15.0 / 16.0];
+/// The senders' windows end at once after this many blocks that had room for everything.
+const SPARE_BLOCK_COUNT: u64 = 3;
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// How much of a sender's or the pool's transactions recent blocks took.
@@ -76,8 +80,11 @@ pub(crate) struct AdmissionControl {
     clock_slot: u64,
     /// The extra slots that a transaction needs for its way to a leader.
     path_slots: u64,
-    /// The extra slots that it may wait because of recent missed ones.
-    pause_slots: f64,
+    /// The backlog that recent missed slots explain. Up to that size no transaction is late, since
+    /// the fair order makes a busy sender wait for longer than the pause.
+    pause_count: f64,
+    /// The consecutive blocks that have left no transaction which had a whole slot to reach them.
+    spare_block_count: u64,
     /// The pending transactions after the last block.
     pool_count: u64,
     /// Whether they were fewer than after the block before, without any window.
@@ -127,16 +134,12 @@ impl AdmissionControl {
     /// Returns whether a transaction with `first_slot` is late if the last final block lacks it.
     pub fn is_late(&self, first_slot: u64) -> bool {
         let shrinking_slots = SHRINKING_SLOT_COUNT * u64::from(self.is_shrinking);
-        first_slot + LATE_SLOT_COUNT + shrinking_slots + self.get_extra_slots() <= self.final_slot
-    }
-
-    fn get_extra_slots(&self) -> u64 {
-        self.path_slots + self.pause_slots.round() as u64
+        self.pool_count as f64 >= self.pause_count && self.is_overdue(first_slot + shrinking_slots)
     }
 
     /// Returns the blocks that a pending transaction waits for on an idle chain.
     fn count_transit_blocks(&self) -> u64 {
-        (self.get_first_slot() - self.final_slot).saturating_add(self.get_extra_slots())
+        (self.get_first_slot() - self.final_slot).saturating_add(self.path_slots)
     }
 
     fn compute_sender_limit(&self, window: &Window) -> u64 {
@@ -243,23 +246,32 @@ impl AdmissionControl {
             .clamp(SLOT, MAX_RETRY_DELAY)
     }
 
-    /// Moves to the final block of `slot`. `oldest_slot` is the first slot of the oldest transaction
-    /// that was pending before it.
-    pub fn advance_slot(&mut self, slot: u64, oldest_slot: Option<u64>) {
-        if !self.is_shrinking {
-            self.pause_slots *= PAUSE_DECAY;
-        }
-        let missed_count =
-            slot.saturating_sub(oldest_slot.unwrap_or(slot).max(self.final_slot + 1));
-        self.pause_slots = (self.pause_slots + missed_count as f64).min(MAX_PAUSE_SLOTS);
+    /// Moves to the final block of `slot`, before which `pool_count` transactions were pending.
+    /// `oldest_slot` is the first slot of the oldest.
+    pub fn advance_slot(&mut self, slot: u64, pool_count: u64, oldest_slot: Option<u64>) {
+        let is_in_use = !self.has_windows() && 4.0 * pool_count as f64 >= self.pause_count;
+        self.pause_count *= PAUSE_DECAYS[usize::from(!is_in_use)];
+        let wait_slots = slot.saturating_sub(oldest_slot.unwrap_or(slot));
+        let missed_count = wait_slots.min(slot.saturating_sub(self.final_slot + 1));
+        let count_per_slot =
+            (self.pool.count_per_block as f64).max(pool_count as f64 / (wait_slots + 1) as f64);
+        self.pause_count += BLOCKS_PER_MISSED_SLOT * missed_count as f64 * count_per_slot;
         if slot / USAGE_PERIOD_SLOTS != self.final_slot / USAGE_PERIOD_SLOTS {
             self.usage_counts[1] = std::mem::take(&mut self.usage_counts[0]);
         }
         self.final_slot = slot;
     }
 
-    /// Takes the number of pending transactions after that block. [`Self::update_windows`] must follow.
-    pub fn record_pool_count(&mut self, pool_count: u64) {
+    /// Takes the same two values after that block. [`Self::update_windows`] must follow.
+    pub fn record_pool(&mut self, pool_count: u64, oldest_slot: Option<u64>) {
+        self.spare_block_count =
+            match oldest_slot.is_some_and(|slot| slot + self.path_slots < self.final_slot) {
+                true => 0,
+                false => self.spare_block_count + 1,
+            };
+        if self.spare_block_count >= SPARE_BLOCK_COUNT {
+            self.senders.clear();
+        }
         let previous_count = std::mem::replace(&mut self.pool_count, pool_count);
         self.is_shrinking = pool_count < previous_count && !self.has_windows();
     }

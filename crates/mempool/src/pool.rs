@@ -102,19 +102,25 @@ impl Pool {
         self.entries.insert(entry, lane, limits.sponsored_us);
     }
 
+    fn find_oldest_slot(&self) -> Option<u64> {
+        let oldest_entry = self.entries.get_lane(Lane::Light).values().next();
+        oldest_entry.map(|entry| entry.first_slot)
+    }
+
     /// Replaces the final state, and returns the previous one.
     pub fn replace_state(&mut self, state: ChainState) -> ChainState {
-        let oldest_entry = self.entries.get_lane(Lane::Light).values().next();
         (self.control).advance_slot(
             state.header.slot,
-            oldest_entry.map(|entry| entry.first_slot),
+            self.get_pending_count(),
+            self.find_oldest_slot(),
         );
         std::mem::replace(&mut self.final_state, state)
     }
 
     /// Takes the entries that the final block has removed.
     pub fn update_windows(&mut self, inclusions: &[Inclusion]) {
-        self.control.record_pool_count(self.get_pending_count());
+        self.control
+            .record_pool(self.get_pending_count(), self.find_oldest_slot());
         let entries = self.entries.get_lane(Lane::Light).values();
         let late_entries = entries.take_while(|entry| self.control.is_late(entry.first_slot));
         let late_senders = Vec::from_iter(late_entries.map(|entry| entry.sender));

@@ -118,8 +118,11 @@ impl Model {
         for (.., index) in order.into_iter().take(BLOCK_CAPACITY) {
             self.records[index].included_slot = Some(self.slot);
         }
-        let oldest_slot = (self.pending.first()).map(|(_, index)| self.records[*index].first_slot);
-        self.control.advance_slot(self.slot, oldest_slot);
+        (self.control).advance_slot(
+            self.slot,
+            self.pending.len() as u64,
+            self.find_oldest_slot(),
+        );
         let included = (self.pending).extract_if(.., |(_, index)| {
             self.records[*index].included_slot.is_some()
         });
@@ -141,11 +144,16 @@ impl Model {
                 cpu_us,
             }
         }));
-        self.control.record_pool_count(self.pending.len() as u64);
+        self.control
+            .record_pool(self.pending.len() as u64, self.find_oldest_slot());
         let late = (self.pending.iter())
             .filter(|(_, index)| self.control.is_late(self.records[*index].first_slot));
         let late_senders = Vec::from_iter(late.map(|(sender, _)| *sender));
         (self.control).update_windows(&inclusions, &late_senders);
+    }
+
+    fn find_oldest_slot(&self) -> Option<u64> {
+        (self.pending.first()).map(|(_, index)| self.records[*index].first_slot)
     }
 
     /// Returns the number of refusals, and the most slots that an admitted transaction has waited,
@@ -231,6 +239,49 @@ fn backlog_of_a_pause_is_no_overload() {
     }
 }
 
+/// The slots are those that the loss of one of four regions cost at 77% of the remaining capacity.
+#[test]
+fn repeated_pauses_with_little_spare_capacity_are_no_overload() {
+    let mut model = Model {
+        prefers_newest: true,
+        ..Model::new()
+    };
+    for (block_count, missed_count) in [(10, 7), (6, 3), (9, 1), (1, 2), (81, 0)] {
+        for index in 0..block_count {
+            // Blocks vary in size, so the backlog shrinks only on average.
+            model.run_slots(1, [50, 104][index % 2], sample_zipf);
+        }
+        (0..missed_count).for_each(|_| model.offer_slot(77, sample_zipf));
+    }
+    assert_eq!(model.summarize_records(0..u64::MAX, 0..u32::MAX).0, 0);
+}
+
+#[test]
+fn overload_that_also_misses_slots_stays_bounded() {
+    let mut model = Model::new();
+    for _ in 0..20 {
+        model.run_slots(7, 200, sample_zipf);
+        model.offer_slot(200, sample_zipf);
+    }
+    model.run_slots(20, 0, sample_zipf);
+    let (_, max_wait) = model.summarize_records(24..u64::MAX, 0..u32::MAX);
+    assert!(
+        model.pending.is_empty() && max_wait <= 8,
+        "max_wait={max_wait}"
+    );
+}
+
+#[test]
+fn busy_sender_is_free_again_soon_after_its_backlog_has_drained() {
+    let mut model = Model::new();
+    model.slow_indexes = 0..1;
+    model.run_slots(6, 30, |_| 0);
+    model.slow_indexes = 0..0;
+    model.run_slots(12, 80, |_| 0);
+    assert!(model.summarize_records(0..8, 0..1).0 > 0);
+    assert_eq!(model.summarize_records(10..u64::MAX, 0..1), (0, 0));
+}
+
 #[test]
 fn backlog_that_no_block_takes_limits_only_its_own_sender() {
     let mut model = Model::new();
@@ -262,7 +313,7 @@ fn retry_delay_is_the_time_that_blocks_need_for_the_excess() {
         first_slot: 1,
         cpu_us: 50,
     };
-    control.advance_slot(1, None);
+    control.advance_slot(1, 0, None);
     control.update_windows(&[inclusion; 100], &[sender]);
     let delays_ms = [0, 300, 650, 9_000].map(|pending_count| {
         control
