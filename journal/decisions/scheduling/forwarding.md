@@ -1,5 +1,7 @@
 # Forwarding by credit against pushing
 
+> **Superseded** by [forwarding by the clock](forwarding-by-the-clock.md).
+
 ## Problem
 
 A leader changes every 500 ms, and each producer has to offer it what is pending. Pushing everything is simpler and

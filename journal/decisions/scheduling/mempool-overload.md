@@ -1,5 +1,7 @@
 # Mempool overload control
 
+> [Admission windows](admission-windows.md) now bound the backlog, and admitted transactions are always exempt from the CPU budget.
+
 ## Problem
 
 Rejected transactions are free but use block fuel, and the default block budget is only 1.5 times

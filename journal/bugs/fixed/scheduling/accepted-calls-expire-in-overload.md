@@ -1,6 +1,4 @@
-# Under overload, the pool accepts calls that expire before a block has room for them
-
-Status: open.
+# Under overload, the pool accepted calls that expired before a block had room for them
 
 The [overload measurements](../../decisions/scheduling/mempool-overload.md) found it. At `--capacity 1000`, with 3,000 calls a second for 15 s and a lifetime of 10 s, none was refused and 12,916 of 45,000 expired.
 
@@ -17,8 +15,7 @@ the lifetime. Both variants were undone. Each row is one run of the case above, 
 
 Both executed fewer calls, and most expiries remained. With the first, one sender's backlog also got 12 of 20 calls of another player refused in a test of the pool.
 
-**Why no complete fix is possible.** Two runs can be the same up to an admission, and differ afterwards: in one the chain is idle, and in the other, senders who have
-used less fill every block until the expiry, through other nodes. The node gives one answer for both, so it either refuses a call on an idle chain or accepts one that expires. Only an
-order by arrival across all nodes would avoid that, and it lets one sender's backlog delay every player. An expired call is not charged, and a shorter lifetime gets the answer sooner.
+**Fix.** [Windows](../../../decisions/scheduling/admission-windows.md) that start when calls are late, together with a share of each block for the
+oldest calls. The attempts above had no such share, so the fair order starved what they had admitted. A [sudden burst](../../open/sudden-burst-can-expire.md) can still expire.
 
-**Test.** `known_issue_pool_accepts_no_more_than_blocks_can_hold_before_the_expiry`.
+**Tests.** `no_accepted_call_expires_in_a_lasting_overload_and_blocks_stay_full`, `twice_the_capacity_keeps_goodput_and_short_waits_and_ends_within_5_s`.
