@@ -7,11 +7,11 @@ shared test machine had no room for such a state on each node.
 
 **Cause.** Each random key costs every node at least one disk read, and more while its index pages are not cached.
 
-**Attempt.** The [limit on admission by the rate of inclusion](../open/accepted-calls-expire-in-overload.md) ran against a simulated disk of 3,000 IOPS, whose cache was emptied
+**Attempt.** The [limit on admission by the rate of inclusion](../fixed/scheduling/accepted-calls-expire-in-overload.md) ran against a simulated disk of 3,000 IOPS, whose cache was emptied
 for each block. Of 60,000 calls of 90 senders with a lifetime of 4 s, it refused 35,797, and 14,434 still expired against 51,078. It executed 9,789 against 8,942.
 It was undone, because it executed fewer calls in an ordinary overload.
 
-**Why it is open.** No schedule serves more reads than the disk does, so this is [an overload](../open/accepted-calls-expire-in-overload.md) whose capacity is the disk's.
+**Why it is open.** No schedule serves more reads than the disk does, so this is [an overload](../fixed/scheduling/accepted-calls-expire-in-overload.md) whose capacity is the disk's.
 Reading a key's whole path at once would raise that capacity, but not remove the limit, and was not tried.
 
 **Test.** `known_issue_pool_accepts_no_more_reads_than_the_disk_can_do_before_the_expiry`, on a simulated disk.

@@ -1,6 +1,6 @@
 # Under overload, the pool accepted calls that expired before a block had room for them
 
-The [overload measurements](../../decisions/scheduling/mempool-overload.md) found it. At `--capacity 1000`, with 3,000 calls a second for 15 s and a lifetime of 10 s, none was refused and 12,916 of 45,000 expired.
+The [overload measurements](../../../decisions/scheduling/mempool-overload.md) found it. At `--capacity 1000`, with 3,000 calls a second for 15 s and a lifetime of 10 s, none was refused and 12,916 of 45,000 expired.
 
 **Cause.** The pool's size does not depend on the rate at which blocks drain it.
 
