@@ -10,12 +10,14 @@ use smallvec::SmallVec;
 use super::lock_table::visit_predictions;
 use crate::Chain;
 use crate::batch::Batch;
-use crate::key_prediction::KeyPredictor;
+use crate::key_prediction::{KeyPredictor, Lock};
 
 /// What a transaction costs besides its recorded fuel: about 3 µs.
 const RUN_OVERHEAD_FUEL: u64 = 36_000;
 /// A thread needs this much work, about 200 µs, to pay for waking it.
 const MIN_FUEL_PER_THREAD: u64 = 2_400_000;
+/// The least number of transactions from which [`is_one_chain`] judges a longer segment.
+const CHAIN_SAMPLE_COUNT: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Node {
@@ -96,6 +98,26 @@ impl Graph {
             useful_thread_count: thread_count.try_into().unwrap_or(usize::MAX),
         }
     }
+}
+
+/// Returns whether evenly spaced transactions at `indexes` all write one lock. Building their graph
+/// would then only make them slower than serial execution.
+pub(super) fn is_one_chain(
+    batch: &impl Batch,
+    predictor: &KeyPredictor,
+    indexes: Range<usize>,
+) -> bool {
+    let step = (indexes.len() / CHAIN_SAMPLE_COUNT).max(1);
+    let mut lock_sets = indexes.step_by(step).map(|index| {
+        let transaction = batch.get_transaction(index);
+        let locks = predictor.predict_locks(predictor.get_profile(transaction), transaction);
+        SmallVec::<[Lock; 4]>::from_iter(locks.filter(|lock| lock.is_written))
+    });
+    let mut common_locks = lock_sets.next().unwrap_or_default();
+    lock_sets.all(|locks| {
+        common_locks.retain(|lock| locks.contains(lock));
+        !common_locks.is_empty()
+    })
 }
 
 /// Orders each node's successors, and returns the fuel of the longest path.

@@ -23,7 +23,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use meterchain_metering::{AbandonReason, RunCost, RunKind};
 use meterchain_types::{LocalFault, Receipt};
 
-use self::graph::Graph;
+use self::graph::{Graph, is_one_chain};
 use self::sampler::Sampler;
 use self::schedule::Schedule;
 pub(crate) use self::segment::MAX_RUN_AHEAD;
@@ -213,6 +213,9 @@ impl<B: Batch> Executor<B> {
 
     fn start_segment(&self, indexes: Range<usize>, run_ahead: usize) -> Option<Segment<B>> {
         let (predictor, index) = (self.sampler.get_predictor(), indexes.start);
+        if is_one_chain(&self.batch, predictor, indexes.clone()) {
+            return None;
+        }
         let graph = Graph::new(&self.block.chain, &self.batch, predictor, indexes);
         let thread_count = (graph.useful_thread_count).min(self.block.chain.execution_thread_count);
         (thread_count > 1).then(|| {

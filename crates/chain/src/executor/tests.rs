@@ -219,3 +219,11 @@ fn committing_thread_cancels_a_later_task_after_a_millisecond_and_replaces_a_sil
     assert_eq!(list_statuses(&schedule), [Closed, Deferred]);
     assert_eq!(executor.batch.monotonic_ns(), 1_100_000);
 }
+
+#[test]
+fn only_transactions_that_all_write_one_lock_are_one_chain() {
+    let calls = ["player0", "player0", "player0", "player1"];
+    let (executor, _) = start_executor(&calls.map(|sender| (sender, "game", Action::Increment)));
+    let is_chain = |indexes| is_one_chain(&executor.batch, &KeyPredictor::default(), indexes);
+    assert_eq!([0..3, 0..4].map(is_chain), [true, false]);
+}
