@@ -1,5 +1,7 @@
 # Parallel execution
 
+[dependency-graph.md](dependency-graph.md) has replaced these designs.
+
 ## Problem
 
 One thread executes every transaction of a block. An `arcade` transaction takes 17 to 20 µs there, so that thread caps a node near
