@@ -107,3 +107,21 @@ by hundreds of milliseconds with the position of the first degraded turn. The gu
 | Byzantine relays | Closed: no liveness is relayed |
 | Byzantine voters and leaders | Assumptions. A leader that reaches the timeout loses 80 turns, and twice as many at each repetition, but each faulty one can cost 20 s first |
 | Time stops and limits of a run | Not a matter of views |
+
+## Later: beacons, skip notices and stuck builds
+
+This rule had loosened several fault tests. Restoring them led to these changes, all under the same tolerated pause of 0.3 s.
+
+| Change | Result in the simulation |
+|---|---|
+| The leader sends a beacon every 20 ms, and time is counted in ticks of 20 ms | Silence ends a view after 0.34 s instead of 0.4 to 0.5 s. The status interval and the coarse tick had made up the rest. It also deleted the separate beacons for release 0.4.0 |
+| A slot is filled until 100 ms before the next one, instead of 270 ms | With the beacons, a leader frozen at the handover costs no slot, and the gap is within 1 s again. The two were not measured apart |
+| Voters announce a skip three views ahead, and the leader declines | Under a CPU limit, a leader that did not know of its failed turn drafted a loss in a view that the others skipped. It no longer does |
+| A build without a step or a unit of fuel for 1 s declines | The gap is within 2.5 s, instead of the length of the stall up to 20 s |
+
+The p99 beside degraded producers counts the whole run again, and is 507 or 508 ms for six of the seven faults.
+Two assertions stay expected failures, because they contradict the promise: [900 ms at the seal](../../bugs/open/leader-frozen-at-its-seal.md)
+and [a thin uplink's first turn](../../bugs/open/thin-uplink-keeps-its-turn.md). The costs are 50 small messages a second from the leader to each voter, and a lost view for a pause of 0.34 to 0.5 s,
+which the promise never covered but which used to pass.
+
+I did not build the early skip of a leader that has not drawn yet. It would have passed the tests of idle chains and done nothing for a game, whose every block draws.
