@@ -165,11 +165,14 @@ impl TurnMonitor {
         let has_nullified = |index| record.nullify_times.contains_key(&index);
         // A leader of release 0.4.0 cannot report a hung disk.
         let may_be_stalled = is_long && self.liveness.get_availability(turn.leader).is_none();
+        // With more than `f`, which no faulty producers can claim, a nullification waits for one too.
+        let stalled_indexes = (0..self.producer_count).filter(|&index| is_stalled(index));
+        let is_stall_decisive = stalled_indexes.count() <= self.fault_bound;
         // One that abstains will vote soon, so it counts only against a view that is in doubt.
         let absent_indexes = (0..self.producer_count).filter(|&index| {
             is_silent(index)
                 || has_nullified(index)
-                || is_stalled(index)
+                || is_stalled(index) && is_stall_decisive
                 || is_abstaining(index) && !record.nullify_times.is_empty()
         });
         if is_awaiting_leader && (is_leader_silent || is_start_overdue) {
@@ -478,8 +481,11 @@ impl TurnMonitor {
         let elapsed = end_time.duration_since(turn.entry_time).unwrap_or_default();
         let duration = elapsed.min(turn.age + STATUS_INTERVAL);
         let is_notarized = record.notarization_time.is_some();
+        // Under a backlog, a leader builds for longer if the quorum is distant.
+        let expected_duration =
+            self.reputation.get_usual_duration() + self.quorum_round_trip.min(LATE_VOTE_DELAY);
         let delay = match is_notarized {
-            true => duration.saturating_sub(self.reputation.get_usual_duration()),
+            true => duration.saturating_sub(expected_duration),
             false => duration,
         };
         if delay > COSTLY_VIEW_DURATION || record.is_block_small {

@@ -533,3 +533,14 @@ fn block_holders_are_its_leader_and_its_voters_until_they_miss_a_status() {
     });
     assert_eq!(holders, [vec![0, 3, 4], vec![4]]);
 }
+
+#[test]
+fn stalled_voters_end_a_view_only_if_it_can_be_nullified_without_them() {
+    for (stalled_count, expected) in [(6, Some(SkipReason::PeerVotes)), (7, None)] {
+        let mut fixture = Fixture::new();
+        fixture.set_availability(1..1 + stalled_count, Availability::Stalled);
+        (fixture.monitor).record_nullify_vote(10, fixture.view, fixture.now);
+        fixture.advance_ms(2_000);
+        assert_eq!(fixture.monitor.find_expiry(), expected);
+    }
+}
