@@ -157,6 +157,7 @@ fn search_history(
 ) -> ApiResult<Option<Decision>> {
     let history = context.source.select_history(reads_archive);
     // A backfill can extend the history during the search, and pruning can shorten it.
+    let initial_first_height = context.source.get_first_height()?;
     let was_covered = history.covers_lifetime(id.expiry_slot())?;
     if let Some(stored) = history.find_transaction(&id)? {
         return Ok(Some(create_final_decision(
@@ -174,7 +175,7 @@ fn search_history(
     if !reads_archive && context.services.history.searches_archive(id.expiry_slot()) {
         return Ok(None);
     }
-    let first_height = context.source.get_first_height()?;
+    let first_height = (context.source.get_first_height()?).max(initial_first_height);
     Err(ApiError::history_unavailable(
         "the transaction's lifetime",
         first_height,
