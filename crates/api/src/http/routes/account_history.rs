@@ -230,9 +230,8 @@ async fn answer_with_page<T: Serialize>(
             }
             let history = scope.context.source.select_history(reads_archive);
             let mut limit = limit;
-            // A backfill can extend the history after the search has reached its start.
-            let initial_first_height = scope.context.source.get_first_height()?;
             loop {
+                let initial_first_height = scope.context.source.get_first_height()?;
                 let page =
                     history.search_transactions(&filter, &get_topics(scope), cursor, limit)?;
                 let first_height = match (page.next_cursor, topic_start_slot) {
@@ -246,10 +245,13 @@ async fn answer_with_page<T: Serialize>(
                     }
                     _ => scope.context.source.get_first_height()?,
                 };
+                // A backfill has moved the start, before or after the search reached it.
+                if scope.context.source.get_first_height()? < initial_first_height {
+                    continue;
+                }
                 let bounds = PageBounds {
                     height: origin.map_or(scope.get_height(), |block| block.height),
-                    first_height: (first_height.max(initial_first_height))
-                        .max(page.lost_end_height.unwrap_or(0)),
+                    first_height: first_height.max(page.lost_end_height.unwrap_or(0)),
                     next_cursor: (page.next_cursor).map(|position| {
                         PageCursor {
                             position,
