@@ -49,6 +49,8 @@ pub enum SnapshotPolicy {
         /// The lowest certified height at which a node at genesis takes a snapshot.
         min_height: u64,
     },
+    /// When a peer has the next block, but the replay would take longer.
+    OnlyWhenFaster,
     /// As `Preferred`, and also whenever the replay would take longer. A quorum can be waiting for a
     /// producer.
     WhenFaster {

@@ -168,6 +168,9 @@ impl NodeConfig {
         let must_vote_soon = self.producer.is_some() && !self.writes_archive();
         let snapshot_policy = match self.get_snapshot_policy(final_height) {
             // It keeps its blocks, and fetches those in between afterwards.
+            SnapshotPolicy::Never if must_vote_soon && self.storage.archive => {
+                SnapshotPolicy::OnlyWhenFaster
+            }
             SnapshotPolicy::Never if must_vote_soon => SnapshotPolicy::WhenFaster {
                 min_height: u64::MAX,
             },

@@ -118,7 +118,10 @@ impl SignatureStage {
             .into_iter()
             .map(|final_block| {
                 let entries = final_block.block.entries.clone();
-                let entries = match streams.contains_block(&final_block.block) {
+                // The ledger only compares the header of a block whose round is final there.
+                let round = Round::of_header(&final_block.block.header);
+                let is_applied = round <= self.progress.borrow().final_round;
+                let entries = match is_applied || streams.contains_block(&final_block.block) {
                     true => self.chain.verify_signatures(entries, |_| true),
                     false => self.verify_entries(&self.chain, entries),
                 };

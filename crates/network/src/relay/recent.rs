@@ -9,7 +9,13 @@ use meterchain_types::{FinalBlock, get_encoded_length};
 use crate::message::Message;
 
 const MAX_SEGMENT_COUNT: usize = 16;
+/// The limit on what a new child gets, and on the segments that the node has applied.
 const MAX_TOTAL_BYTES: usize = 8 << 20;
+/// The limit with those that it has yet to apply. Fetching them again would slow down a node that
+/// already lags. It holds [`MAX_SEGMENT_COUNT`] blocks of 30,000 ordinary transactions.
+const MAX_UNAPPLIED_BYTES: usize = 128 << 20;
+/// A delivery ends with the segment that reaches this size, so that its stages overlap with the next.
+const DELIVERY_BYTES: usize = 2 << 20;
 /// The stream of at least two slots is kept, which covers every block that is not final yet.
 const STREAM_TICK_COUNT: u64 = 3;
 
@@ -47,48 +53,69 @@ impl Segment {
 
 /// Segments by their last height. They can overlap, and there can be gaps between them.
 #[derive(Default)]
-pub(super) struct RecentSegments(BTreeMap<u64, Arc<Segment>>);
+pub(super) struct RecentSegments {
+    by_height: BTreeMap<u64, Arc<Segment>>,
+    applied_height: u64,
+}
 
 impl RecentSegments {
     /// Returns false if a segment with the same last height is present.
     pub(super) fn insert_segment(&mut self, segment: Arc<Segment>) -> bool {
         let last_height = segment.get_last_height();
-        if self.0.contains_key(&last_height) {
+        if self.by_height.contains_key(&last_height) {
             return false;
         }
-        self.0.insert(last_height, segment);
-        while self.0.len() > MAX_SEGMENT_COUNT
-            || (self.0.len() > 1 && self.count_bytes() > MAX_TOTAL_BYTES)
+        self.by_height.insert(last_height, segment);
+        while self.by_height.len() > 1
+            && let Some(oldest_height) = self.by_height.keys().next()
         {
-            self.0.pop_first();
+            let max_bytes = match *oldest_height > self.applied_height {
+                true => MAX_UNAPPLIED_BYTES,
+                false => MAX_TOTAL_BYTES,
+            };
+            let segments = self.by_height.values();
+            if segments.len() <= MAX_SEGMENT_COUNT
+                && segments.map(|segment| segment.byte_count).sum::<usize>() <= max_bytes
+            {
+                break;
+            }
+            self.by_height.pop_first();
         }
         true
     }
 
-    /// Returns the consecutive blocks that start at `first_height`.
+    pub(super) fn record_applied_height(&mut self, height: u64) {
+        self.applied_height = height;
+    }
+
+    /// Returns consecutive blocks that start at `first_height`.
     pub(super) fn get_blocks(&self, first_height: u64) -> Vec<FinalBlock> {
-        let mut blocks = Vec::new();
-        for block in self
-            .0
-            .range(first_height..)
-            .flat_map(|(_, segment)| &segment.blocks)
-        {
-            if block.block.header.height == first_height.saturating_add(blocks.len() as u64) {
-                blocks.push(block.clone());
+        let (mut blocks, mut byte_count) = (Vec::new(), 0_usize);
+        for (_, segment) in self.by_height.range(first_height..) {
+            for block in &segment.blocks {
+                if block.block.header.height == first_height.saturating_add(blocks.len() as u64) {
+                    blocks.push(block.clone());
+                }
+            }
+            byte_count = byte_count.saturating_add(segment.byte_count);
+            if !blocks.is_empty() && byte_count >= DELIVERY_BYTES {
+                break;
             }
         }
         blocks
     }
 
-    /// Returns the frames of the segments that end above `height`.
-    pub(super) fn get_frames_above(&self, height: u64) -> impl Iterator<Item = Bytes> {
-        self.0
-            .range(height.saturating_add(1)..)
-            .map(|(_, segment)| segment.get_frame())
-    }
-
-    fn count_bytes(&self) -> usize {
-        self.0.values().map(|segment| segment.byte_count).sum()
+    /// Returns the frames of the newest segments that end above `height`, oldest first.
+    pub(super) fn get_frames_above(&self, height: u64) -> Vec<Bytes> {
+        let (mut frames, mut byte_count) = (Vec::new(), 0_usize);
+        for (_, segment) in self.by_height.range(height.saturating_add(1)..).rev() {
+            byte_count = byte_count.saturating_add(segment.byte_count);
+            if !frames.is_empty() && byte_count > MAX_TOTAL_BYTES {
+                break;
+            }
+            frames.insert(0, segment.get_frame());
+        }
+        frames
     }
 }
 
@@ -118,5 +145,31 @@ impl RecentStream {
 
     pub(super) fn get_frames(&self) -> impl Iterator<Item = Bytes> {
         (self.messages.iter()).map(|(_, message)| Message::Stream(message.clone()).to_frame())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meterchain_testkit::TestChain;
+
+    use super::*;
+
+    #[test]
+    fn large_segments_stay_until_they_are_applied_and_a_new_child_gets_only_the_newest() {
+        let (mut chain, mut recent) = (TestChain::default(), RecentSegments::default());
+        let mut insert_next_block = |recent: &mut RecentSegments| {
+            let frame = Some(vec![0; 5 << 20].into());
+            let segment = Segment::new(vec![chain.append_final_block(&[])], frame);
+            assert!(recent.insert_segment(Arc::new(segment)));
+        };
+        let count_blocks =
+            |recent: &RecentSegments| [1, 4, 5, 10].map(|height| recent.get_blocks(height).len());
+        (0..10).for_each(|_| insert_next_block(&mut recent));
+        assert_eq!(count_blocks(&recent), [1, 1, 1, 1]);
+        assert_eq!(recent.get_frames_above(0).len(), 1);
+
+        recent.record_applied_height(4);
+        insert_next_block(&mut recent);
+        assert_eq!(count_blocks(&recent), [0, 0, 1, 1]);
     }
 }

@@ -117,6 +117,7 @@ impl Tree {
         }
         self.is_producer = local.is_producer;
         self.quorum_delay = local.quorum_delay;
+        self.recent.record_applied_height(local.header.height);
         self.accepts_children = local.is_ready && sync_status < SyncStatus::Behind;
         self.announce_changes();
     }

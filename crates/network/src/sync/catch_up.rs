@@ -122,8 +122,11 @@ impl<E: Runtime> CatchUp<E> {
             block_size: self.fetcher.schedule.get_block_size()?,
             state_bytes: local.state_bytes,
         };
-        (matches!(self.policy, SnapshotPolicy::WhenFaster { .. }) && backlog.exceeds_snapshot())
-            .then_some(backlog)
+        (matches!(
+            self.policy,
+            SnapshotPolicy::WhenFaster { .. } | SnapshotPolicy::OnlyWhenFaster
+        ) && backlog.exceeds_snapshot())
+        .then_some(backlog)
     }
 
     fn prefers_snapshot(&self) -> bool {
@@ -133,7 +136,9 @@ impl<E: Runtime> CatchUp<E> {
             | SnapshotPolicy::WhenFaster { min_height } => {
                 next_height == 1 && certified_height >= min_height.max(1)
             }
-            SnapshotPolicy::Never | SnapshotPolicy::WhenPruned => false,
+            SnapshotPolicy::Never | SnapshotPolicy::WhenPruned | SnapshotPolicy::OnlyWhenFaster => {
+                false
+            }
         };
         is_new_and_far_behind
             || (self.get_snapshot_backlog())
@@ -171,7 +176,9 @@ impl<E: Runtime> CatchUp<E> {
             return Some(CatchUpOutcome::Complete);
         }
         (self.fetcher.find_oldest_pruned_peer())
-            .filter(|_| self.policy != SnapshotPolicy::Never)
+            .filter(|_| {
+                ![SnapshotPolicy::Never, SnapshotPolicy::OnlyWhenFaster].contains(&self.policy)
+            })
             .map(|peer| self.request_snapshot(Some(peer)))
     }
 

@@ -45,6 +45,11 @@ pub(crate) async fn deliver_blocks<E: Runtime>(
             {
                 SnapshotPolicy::WhenPruned
             }
+            SnapshotPolicy::OnlyWhenFaster
+                if snapshot_attempt_count >= MAX_PREFERRED_SNAPSHOT_ATTEMPTS =>
+            {
+                SnapshotPolicy::Never
+            }
             policy => policy,
         };
         // The task's end aborts the requests that are still in flight.

@@ -70,8 +70,13 @@ impl SyncState {
 
     pub(crate) fn decide_fetch(&self, applied_height: u64, certified_height: u64) -> FetchDecision {
         let queued_height = self.get_queued_height(applied_height);
+        // A node that lags by its processor asks for blocks that are already in its queues.
+        let has_queued_all_relayed =
+            applied_height < self.relayed_height && self.relayed_height <= self.delivered_height;
         // A parent sends blocks in order, so it will not fill a gap below its last one.
-        if self.is_catch_up_requested || self.relayed_height > queued_height {
+        if (self.is_catch_up_requested && !has_queued_all_relayed)
+            || self.relayed_height > queued_height
+        {
             return FetchDecision::FetchNow;
         }
         match SyncStatus::from_heights(queued_height, certified_height) {
@@ -150,6 +155,16 @@ mod tests {
         assert_eq!(state.decide_fetch(10, 13), AwaitTransit);
         state.record_relayed(13);
         assert_eq!(state.decide_fetch(10, 13), FetchNow);
+    }
+
+    #[test]
+    fn request_waits_until_the_delivered_blocks_of_the_parent_are_applied() {
+        let mut state = SyncState::default();
+        state.record_relayed(14);
+        state.record_delivered(14);
+        state.request_catch_up();
+        assert_eq!(state.decide_fetch(10, 14), Idle);
+        assert_eq!(state.decide_fetch(14, 14), FetchNow);
     }
 
     #[test]
