@@ -45,7 +45,13 @@ on a 32-core AMD EPYC guest. Its cores waited 25, 326 and 0.1 s for the host dur
 | One hot row, 1 | 9.3, 11.3, 7.3 (6.2, 6.2) | 8.3, 10.5, 7.8 (6.5, 6.5) |
 | One hot row, 8 | 10.4, 13.5, 9.1 (8.2, 8.6) | 8.8, 10.5, 8.2 (7.1, 7.9) |
 
-The mispredicted calls conflict only with each other. Calls that invalidate the busiest player's chain were not timed.
+The mispredicted calls conflict only with each other. A variant of the example, which was not kept, had every player update a row of the test probe, and a share of the calls secretly write the busiest
+player's row. These are three runs on a shared machine, where one thread built in 16.9, 21.4 and 13.4 µs. Replay was at most as slow as building, within the noise.
+
+| Hostile calls, 8 threads | None | 1% | 5% | 20% |
+|---|---|---|---|---|
+| Build | 4.1, 4.1, 3.5 | 4.9, 3.8, 4.0 | 6.0, 6.0, 5.0 | 10.9, 10.2, 8.8 |
+| Replay | 3.9, 3.5, 3.4 | 4.4, 3.8, 3.6 | 4.2, 4.0, 3.9 | 9.2, 8.4, 7.1 |
 
 **The roofline is the longest path.** The graphs of this workload have a seventh of their fuel on it, and a run takes about a quarter longer when the other cores are busy. That gives about 2.6 µs,
 and more threads than eight gain nothing. Battles of and against the busiest player make up most of it.
@@ -80,7 +86,7 @@ Checking draws beside the root, prefetching entries for the commit, and replayin
 - The first version took 13 µs. The predictor had learned that a battle's key is the contract's name plus one byte of the arguments, because `players` and `player7` start alike. That matched every
   key, and so locked all battles together and predicted none of their real conflicts. An integer of one or two bytes now counts only if nothing else explains the key, and must match all of it.
 - A wrong guess: that the polling of workers would matter. On a quiet host no setting differed by more than the noise. What matters is a host that takes cores away: the second pair lost most of the gain.
-- On 33 machines, leaders with 8 cores needed 4.5 to 9 µs, and 17 on a slow host, before the change for silent workers. Batches of only 1,000 to 1,400 calls, as leaders chose on one machine, explain part of that.
+- On 33 machines, leaders with 8 cores needed 4.5 to 10 µs, and 17 on a slow host, before the change for silent workers. Batches of only 1,000 to 1,400 calls, as leaders chose on one machine, explain part of that.
 
 ## Tests
 
