@@ -21,7 +21,12 @@ const SENDER_WINDOW_BLOCKS: u64 = 2;
 /// The same for the pool, for a sender who has sent much and for one who has sent nothing.
 const MIN_POOL_WINDOW_BLOCKS: f64 = 0.5;
 const MAX_POOL_WINDOW_BLOCKS: f64 = 3.0;
-const MIN_SENDER_WINDOW: u64 = 8;
+/// The bounds of a sender's smallest window. The lower one lets a call pass another that is held back.
+const MIN_SENDER_WINDOWS: (u64, u64) = (2, 8);
+/// Within those bounds, the smallest windows together hold this many blocks.
+const SHARED_WINDOW_BLOCKS: u64 = 4;
+/// A smaller block counts as this many transactions, since it may only show a lack of traffic.
+const MIN_BLOCK_COUNT: u64 = 16;
 const MIN_POOL_WINDOW: u64 = 1_024;
 /// With fewer late senders, their own windows bound the backlog.
 const MIN_LATE_SENDER_COUNT: usize = 16;
@@ -144,7 +149,10 @@ impl AdmissionControl {
 
     fn compute_sender_limit(&self, window: &Window) -> u64 {
         let block_count = SENDER_WINDOW_BLOCKS + self.count_transit_blocks();
-        MIN_SENDER_WINDOW.max(window.count_per_block.saturating_mul(block_count))
+        let shared_count = SHARED_WINDOW_BLOCKS * self.pool.count_per_block.max(MIN_BLOCK_COUNT);
+        let min_limit = (shared_count / self.senders.len().max(1) as u64)
+            .clamp(MIN_SENDER_WINDOWS.0, MIN_SENDER_WINDOWS.1);
+        min_limit.max(window.count_per_block.saturating_mul(block_count))
     }
 
     /// Returns the pool's window for a sender with `usage_count` recent admissions.

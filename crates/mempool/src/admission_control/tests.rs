@@ -305,6 +305,20 @@ fn backlog_of_a_group_of_slow_senders_limits_nobody_else() {
     );
 }
 
+/// Blocks take 25 of their calls, so a window of 8 for each would be 32 blocks.
+#[test]
+fn many_senders_of_slow_calls_get_the_smallest_windows() {
+    let mut model = Model::new();
+    (model.slow_indexes, model.slow_count) = (0..100, 25);
+    model.run_slots(80, 10, |rng| sample_uniform(rng) % 100);
+    model.run_slots(40, 0, sample_uniform);
+    let (_, max_wait) = model.summarize_records(40..u64::MAX, 0..u32::MAX);
+    assert!(
+        model.pending.is_empty() && max_wait <= 8,
+        "max_wait={max_wait}"
+    );
+}
+
 #[test]
 fn retry_delay_is_the_time_that_blocks_need_for_the_excess() {
     let (mut control, sender) = (AdmissionControl::new(0), Name::OPERATOR);
