@@ -33,8 +33,7 @@ pub struct Schedule {
     pub next_step_time: Uptime,
     /// No step starts at or after this time.
     pub seal_time: Uptime,
-    /// A backlog postpones the seal until this time at the latest.
-    pub latest_seal_time: Uptime,
+    start_time: Uptime,
 }
 
 impl Schedule {
@@ -55,18 +54,28 @@ impl Schedule {
             slot,
             next_step_time: now.uptime,
             seal_time: now.uptime + build_time.max(MIN_BUILD_TIME),
-            latest_seal_time: now.uptime + build_time.max(MAX_LATE_BUILD_TIME),
+            start_time: now.uptime,
         }
     }
 
+    /// Returns the time until which a backlog postpones the seal, if a quorum answers in `round_trip`.
+    ///
+    /// The voters are idle for one round trip between two blocks. Building for two keeps that to a
+    /// quarter of their time, however late the block has begun.
+    pub fn get_latest_seal_time(&self, round_trip: Duration) -> Uptime {
+        let build_time = (2 * round_trip).clamp(MAX_LATE_BUILD_TIME, SLOT);
+        self.seal_time.max(self.start_time + build_time)
+    }
+
     /// Returns whether the seal is due within a step, and a backlog may postpone it.
-    pub fn can_postpone_seal(&self, now: Uptime) -> bool {
-        self.latest_seal_time.min(now + STEP_TIME) > self.seal_time
+    pub fn can_postpone_seal(&self, now: Uptime, round_trip: Duration) -> bool {
+        self.get_latest_seal_time(round_trip).min(now + STEP_TIME) > self.seal_time
     }
 
     /// Makes room for one more step.
-    pub fn postpone_seal(&mut self, now: Uptime) {
-        self.seal_time = (now + STEP_TIME).clamp(self.seal_time, self.latest_seal_time);
+    pub fn postpone_seal(&mut self, now: Uptime, round_trip: Duration) {
+        let latest_time = self.get_latest_seal_time(round_trip);
+        self.seal_time = (now + STEP_TIME).clamp(self.seal_time, latest_time);
     }
 }
 

@@ -62,7 +62,7 @@ pub const EARLY_VOTE_TIME: Duration = scale_slot(200);
 pub const PARENT_TIMEOUT: Duration = scale_slot(200);
 /// A leader that starts late builds for at least this long, to receive the waiting transactions.
 pub const MIN_BUILD_TIME: Duration = scale_slot(100);
-/// It keeps building while they last, for up to this long in all.
+/// It keeps building while they last, for up to this long in all, or longer if the quorum is distant.
 pub const MAX_LATE_BUILD_TIME: Duration = scale_slot(440);
 /// A leader whose clock is behind seals after this long.
 pub const MAX_BUILD_TIME: Duration = SLOT.saturating_add(EARLY_VOTE_TIME);

@@ -59,6 +59,7 @@ pub struct Capacity {
     voters: BTreeMap<Name, Voter>,
     /// How many voters complete a quorum.
     required_count: usize,
+    round_trip: Duration,
     steps: Steps,
 }
 
@@ -95,11 +96,17 @@ impl Capacity {
         let mut known_times = Vec::from_iter(round_trips.iter().flatten().copied());
         known_times.sort_unstable();
         known_times.truncate(self.required_count);
-        let quorum_time = known_times.pop().unwrap_or_default().min(LATE_VOTE_DELAY);
+        self.round_trip = known_times.pop().unwrap_or_default();
+        let quorum_time = self.round_trip.min(LATE_VOTE_DELAY);
         for (voter, round_trip) in self.voters.values_mut().zip(round_trips) {
             let round_trip = round_trip.unwrap_or(quorum_time);
             voter.slack = quorum_time / 2 + quorum_time.saturating_sub(round_trip);
         }
+    }
+
+    /// Returns the time in which a quorum answers.
+    pub fn get_round_trip(&self) -> Duration {
+        self.round_trip
     }
 
     /// Notes that the steps so far leave the node, and that later ones do when they end.

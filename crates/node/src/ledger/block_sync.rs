@@ -3,6 +3,7 @@
 //! A missing block comes from the first of these that has it: its stream, this node's disk, another
 //! producer, or a range of final blocks from the relay network.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -89,15 +90,25 @@ impl BlockSync {
         self.stored_ids.remove(block_id);
     }
 
-    /// Keeps one fetch for each block in `missing`.
-    pub fn set_missing_blocks(&mut self, missing: BTreeMap<Hash, Round>, now: Uptime) {
+    /// Keeps one fetch for each block in `missing`. `get_repair_time` returns how long a round's stream
+    /// needs to get a lost chunk, which would otherwise wait behind the whole block.
+    pub fn set_missing_blocks(
+        &mut self,
+        missing: BTreeMap<Hash, Round>,
+        now: Uptime,
+        get_repair_time: impl Fn(Round) -> Duration,
+    ) {
         self.fetches
             .retain(|block_id, _| missing.contains_key(block_id));
         for (block_id, round) in missing {
-            self.fetches.entry(block_id).or_insert(Fetch {
+            let Entry::Vacant(entry) = self.fetches.entry(block_id) else {
+                continue;
+            };
+            let start_time = now + get_repair_time(round).min(MAX_POSTPONEMENT);
+            entry.insert(Fetch {
                 round,
-                start_time: now,
-                due_time: now + INITIAL_DELAY,
+                start_time,
+                due_time: start_time + INITIAL_DELAY,
                 request_count: 0,
                 asked_peers: BTreeSet::new(),
                 peer_count: 1,
@@ -197,7 +208,7 @@ mod tests {
     fn create_sync(lag_block_count: u64) -> BlockSync {
         let mut sync = BlockSync::default();
         sync.set_lag(lag_block_count);
-        sync.set_missing_blocks([(BLOCK_ID, ROUND)].into(), Uptime::ZERO);
+        sync.set_missing_blocks([(BLOCK_ID, ROUND)].into(), Uptime::ZERO, |_| Duration::ZERO);
         sync
     }
 
@@ -224,8 +235,20 @@ mod tests {
             let expected = [SyncAction::RequestRange, create_request(peer)];
             assert_eq!(poll_at_deadline(&mut sync), expected);
         }
-        sync.set_missing_blocks(BTreeMap::new(), Uptime::ZERO);
+        sync.set_missing_blocks(BTreeMap::new(), Uptime::ZERO, |_| Duration::ZERO);
         assert_eq!(sync.get_deadline(), None);
+    }
+
+    #[test]
+    fn first_request_waits_for_a_repair_for_a_bounded_time() {
+        for (repair_ms, expected_ms) in [(280, 430), (9_000, 750)] {
+            let (mut sync, missing) = (BlockSync::default(), [(BLOCK_ID, ROUND)].into());
+            sync.set_missing_blocks(missing, Uptime::ZERO, |_| Duration::from_millis(repair_ms));
+            assert_eq!(
+                sync.get_deadline(),
+                Some(Duration::from_millis(expected_ms))
+            );
+        }
     }
 
     #[test]

@@ -330,6 +330,8 @@ impl Ledger {
                         continue;
                     }
                     let mut build = Build::start(&self.services, mesh, &self.views, parent, plan)?;
+                    self.proposer.round_trip =
+                        self.services.feedback.capacity.lock().get_round_trip();
                     build.limit_pending_bytes(&self.fork_choice, &plan.view.parent_id);
                     if let Some(draft) = self.build.take() {
                         build.inherit_transactions(draft);
@@ -614,7 +616,14 @@ impl Ledger {
     fn request_missing_blocks(&mut self) {
         let (now, mesh) = (self.services.timers.get_uptime(), &self.services.mesh);
         let missing = (self.fork_choice).list_missing_blocks(self.proposer.get_turn());
-        self.block_sync.set_missing_blocks(missing, now);
+        let get_repair_time = |round| {
+            let leader = self.services.feedback.find_streaming_leader(round);
+            (mesh.as_ref().zip(leader))
+                .and_then(|(mesh, leader)| mesh.status.get_round_trip(&leader))
+                .map_or(Duration::ZERO, |round_trip| 2 * round_trip)
+        };
+
+        (self.block_sync).set_missing_blocks(missing, now, get_repair_time);
         // A turn is declined before the first request is due, which would skip a second view in a row.
         if let Some(turn) = self.proposer.get_turn()
             && turn.parent_view + 1 < turn.view

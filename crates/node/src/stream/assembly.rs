@@ -8,6 +8,7 @@ use meterchain_types::{Block, BlockEntry, BodyHasher, Hash, SignedHeader, decode
 
 use super::StreamEvent;
 use super::fragments::Fragments;
+use super::repair::RetainedChunks;
 use crate::wire::{Chunk, StreamPosition};
 
 /// Bounds the memory that a leader can occupy with chunks that hold no entries.
@@ -26,6 +27,8 @@ pub(super) struct Assembly {
     /// See [`Self::with_verification`].
     hasher: Option<BodyHasher>,
     pub fragments: Fragments,
+    /// What a producer keeps for the repairs of other voters.
+    pub retained_chunks: RetainedChunks,
 }
 
 impl Assembly {
@@ -42,6 +45,7 @@ impl Assembly {
             block: None,
             hasher: None,
             fragments: Fragments::new(max_block_bytes),
+            retained_chunks: RetainedChunks::default(),
         }
     }
 

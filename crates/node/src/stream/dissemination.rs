@@ -21,7 +21,7 @@ use crate::wire::{BlockMessage, Chunk, encode_message};
 /// One of the routes may fail.
 const RELAY_COUNT: usize = 2;
 /// Sending a smaller chunk to every peer takes the leader less time than a relay's extra hop.
-const MIN_RELAYED_CHUNK_BYTES: usize = 4 << 10;
+pub(super) const MIN_RELAYED_CHUNK_BYTES: usize = 4 << 10;
 /// A smaller chunk goes to each of many distant peers, since a distant relay would delay it. The
 /// chunks just before the seal are that small, unless the load is high.
 const MIN_DISTANTLY_RELAYED_CHUNK_BYTES: usize = 16 << 10;
@@ -39,16 +39,25 @@ pub(super) fn has_coded_streams(epoch: &EpochConfig) -> bool {
 }
 
 /// Sends the leader's `chunk` towards all of its `peers`, and returns the encoded message.
-pub(super) fn broadcast_chunk(mesh: &Mesh, peers: &[Name], chunk: Chunk) -> Bytes {
+///
+/// A chunk that `follows_burst` can meet a full queue on the uplink, which drops all datagrams of a small
+/// one at once. It therefore takes the relays, which TCP reaches.
+pub(super) fn broadcast_chunk(
+    mesh: &Mesh,
+    peers: &[Name],
+    chunk: Chunk,
+    follows_burst: bool,
+) -> Bytes {
     let byte_count = chunk.entries.len();
-    if byte_count < MIN_RELAYED_CHUNK_BYTES || peers.len() <= 2 * RELAY_COUNT {
+    let regions = mesh.sender.get_links().get_regions();
+    let is_exposed = follows_burst && !peers.iter().all(|peer| regions.is_near(peer));
+    if byte_count < MIN_RELAYED_CHUNK_BYTES && !is_exposed || peers.len() <= 2 * RELAY_COUNT {
         let message = encode_message(&BlockMessage::Chunk(chunk));
         mesh.sender.send(Channel::Blocks, peers, message.clone());
         return message;
     }
     let first_rotation = chunk.index as usize * RELAY_COUNT;
     let rotations = first_rotation..first_rotation + RELAY_COUNT;
-    let regions = mesh.sender.get_links().get_regions();
     let mut relays = mesh.list_prompt_peers(peers);
     let near_relays = Vec::from_iter(relays.iter().copied().filter(|peer| regions.is_near(peer)));
     if near_relays.len() >= RELAY_COUNT {

@@ -12,12 +12,11 @@ use meterchain_types::{BlockEntry, Name, get_encoded_length};
 use parking_lot::Mutex;
 use tracing::debug;
 
+use super::dissemination::MIN_RELAYED_CHUNK_BYTES;
+use super::repair::RetainedChunks;
 use crate::peers::Mesh;
 use crate::timer::{TimerSource, Uptime};
 use crate::wire::{BlockMessage, FlowMessage, Round};
-
-/// A relayed chunk is relayed again by each voter that gets it, so two repairs reach everyone.
-const MAX_REPAIR_COUNT: u8 = 2;
 
 /// Clones share the state.
 #[derive(Clone)]
@@ -34,12 +33,7 @@ pub(crate) struct StreamFeedback {
 struct OwnStream {
     round: Round,
     request_time: Uptime,
-    chunks: Vec<SentChunk>,
-}
-
-struct SentChunk {
-    message: Bytes,
-    repair_count: u8,
+    chunks: RetainedChunks,
 }
 
 impl StreamFeedback {
@@ -59,7 +53,7 @@ impl StreamFeedback {
             *stream = OwnStream {
                 round,
                 request_time: self.timers.get_uptime(),
-                chunks: Vec::new(),
+                chunks: RetainedChunks::default(),
             };
             mesh.status.record_build(None, round.epoch, round.view);
             send_flow_message(mesh, peers, round, FlowMessage::ReportRequest);
@@ -86,14 +80,18 @@ impl StreamFeedback {
         Throughput::measure(self.meters.lock().values().map(|(_, meter)| meter))
     }
 
+    /// Returns the producer whose latest announced stream is that of `round`.
+    pub fn find_streaming_leader(&self, round: Round) -> Option<Name> {
+        let meters = self.meters.lock();
+        (meters.iter()).find_map(|(leader, (other, _))| (*other == round).then_some(*leader))
+    }
+
     /// Keeps a chunk for repairs.
-    pub(super) fn retain_chunk(&self, round: Round, message: Bytes) {
+    pub(super) fn retain_chunk(&self, round: Round, index: u32, message: Bytes) {
         let mut stream = self.own_stream.lock();
         if stream.round == round {
-            stream.chunks.push(SentChunk {
-                message,
-                repair_count: 0,
-            });
+            let is_relayed = message.len() >= 2 * MIN_RELAYED_CHUNK_BYTES;
+            stream.chunks.add_message(index, message, is_relayed);
         }
     }
 
@@ -172,18 +170,25 @@ impl StreamFeedback {
                 self.capacity.lock().record_throughput(peer, throughput)
             }
             FlowMessage::Repair { indexes } => {
-                for index in indexes {
-                    if let Some(chunk) = stream.chunks.get_mut(index as usize)
-                        && chunk.repair_count < MAX_REPAIR_COUNT
-                    {
-                        debug!(view = round.view, index, %peer, "repaired a chunk");
-                        emit_event(NodeEvent::ChunkRepaired);
-                        chunk.repair_count += 1;
-                        mesh.sender
-                            .send(Channel::Blocks, &[peer], chunk.message.clone());
-                    }
-                }
+                send_repairs(mesh, peer, round, &indexes, &mut stream.chunks);
             }
+        }
+    }
+}
+
+/// Sends `peer` those of the chunks `indexes` that it may get again.
+pub(super) fn send_repairs(
+    mesh: &Mesh,
+    peer: Name,
+    round: Round,
+    indexes: &[u32],
+    chunks: &mut RetainedChunks,
+) {
+    for &index in indexes {
+        if let Some(message) = chunks.take_repair(index, peer) {
+            debug!(view = round.view, index, %peer, "repaired a chunk");
+            emit_event(NodeEvent::ChunkRepaired);
+            mesh.sender.send(Channel::Blocks, &[peer], message);
         }
     }
 }

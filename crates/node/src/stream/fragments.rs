@@ -12,7 +12,8 @@ use crate::timer::Uptime;
 use crate::wire::{Chunk, Fragment};
 
 /// After one of its fragments has arrived, a chunk is not requested for as long as it takes at this rate.
-const SLOWEST_BYTES_PER_SECOND: f64 = 1_250_000.0;
+/// A relay on 10 Mbit/s sends more than the chunk's size.
+const SLOWEST_BYTES_PER_SECOND: f64 = 800_000.0;
 /// What a smaller fragment counts as, which bounds their number.
 const MIN_COUNTED_BYTES: u64 = 8 << 10;
 
@@ -223,6 +224,6 @@ mod tests {
             .count();
         assert_eq!(accepted_count, 13);
         assert!(fragments.is_arriving(0, Duration::from_micros(200)));
-        assert!(!fragments.is_arriving(0, Duration::from_micros(500)));
+        assert!(!fragments.is_arriving(0, Duration::from_micros(800)));
     }
 }

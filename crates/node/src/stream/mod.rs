@@ -6,6 +6,7 @@ mod feedback;
 mod fragments;
 mod publisher;
 mod receiver;
+mod repair;
 mod sender;
 
 pub(crate) use feedback::{StreamFeedback, sum_bills_us};

@@ -18,6 +18,8 @@ use tracing::debug;
 use super::StreamFeedback;
 use super::assembly::Assembly;
 use super::dissemination::{forward_chunk, has_coded_streams};
+use super::feedback::send_repairs;
+use super::repair::{MAX_REQUEST_COUNT, select_sources};
 use crate::mailbox::{LedgerMailbox, LedgerMessage};
 use crate::peers::Mesh;
 use crate::progress::{Progress, VIEW_WINDOW};
@@ -61,6 +63,8 @@ pub(crate) struct StreamReceiver {
     /// The chunks that were missing when `repair_timer` was started.
     gaps: Vec<(Round, u32)>,
     repair_timer: Timer,
+    /// How often `gaps` have been requested.
+    request_count: usize,
 }
 
 impl StreamReceiver {
@@ -86,6 +90,7 @@ impl StreamReceiver {
             unrelayed_chunks: BTreeSet::new(),
             gaps: Vec::new(),
             repair_timer: Timer::default(),
+            request_count: 0,
         }
     }
 
@@ -126,10 +131,10 @@ impl StreamReceiver {
                 }
                 return;
             }
-            (Ok(BlockMessage::Chunk(chunk)), _) => self.accept_chunk(chunk),
+            (Ok(BlockMessage::Chunk(chunk)), _) => self.accept_chunk(chunk, &bytes),
             (Ok(BlockMessage::RelayChunk(chunk)), _) => {
                 let key = (chunk.position.round(), chunk.index);
-                let accepted_round = self.accept_chunk(chunk);
+                let accepted_round = self.accept_chunk(chunk, &bytes);
                 // One relay's copy can overtake the leader's on the way to the other relay.
                 if (accepted_round.is_some()
                     || route.is_none() && self.unrelayed_chunks.remove(&key))
@@ -170,6 +175,11 @@ impl StreamReceiver {
             }
             (Ok(BlockMessage::Flow(round, message)), Some(peer)) => {
                 if let Some(mesh) = &self.mesh {
+                    if let FlowMessage::Repair { indexes } = &message
+                        && let Some(assembly) = self.assemblies.get_mut(&round)
+                    {
+                        send_repairs(mesh, peer, round, indexes, &mut assembly.retained_chunks);
+                    }
                     self.feedback.handle_message(mesh, peer, round, message);
                 }
                 return;
@@ -240,7 +250,7 @@ impl StreamReceiver {
         }
     }
 
-    /// Asks the leaders for the chunks that are still missing, of the streams that have not advanced.
+    /// Asks for the chunks that are still missing, of the streams that have not advanced.
     /// The rest of one that has is in a queue, which the seal has overtaken and a repair would lengthen.
     fn request_repairs(&mut self) {
         let schedule = self.progress.borrow().schedule.clone();
@@ -265,14 +275,25 @@ impl StreamReceiver {
             {
                 debug!(view = round.view, ?indexes, "requested missing chunks");
                 let request = BlockMessage::Flow(*round, FlowMessage::Repair { indexes });
-                mesh.send_message(Channel::Blocks, &[leader.name], &request);
+                let epoch = self.progress.borrow().epoch.clone();
+                let regions = mesh.sender.get_links().get_regions();
+                let peers = mesh.list_prompt_peers(&mesh.list_peers(&epoch));
+                let peers = peers.into_iter().partition(|peer| regions.is_near(peer));
+                let rotation = find_own_index(mesh, &epoch);
+                let sources = select_sources(leader.name, peers, self.request_count, rotation);
+                mesh.send_message(Channel::Blocks, &sources, &request);
             }
         }
         // A gap that opened meanwhile may be in a stream that has ended.
         let requested = std::mem::take(&mut self.gaps);
         self.watch_gaps();
-        if self.gaps == requested {
-            self.repair_timer = Timer::default();
+        self.request_count = if self.gaps == requested {
+            self.request_count + 1
+        } else {
+            0
+        };
+        if self.gaps.is_empty() || self.request_count == MAX_REQUEST_COUNT {
+            (self.repair_timer, self.request_count) = (Timer::default(), 0);
         }
     }
 
@@ -293,15 +314,8 @@ impl StreamReceiver {
         {
             let recipients = list_recipients(mesh, &epoch, leader, route);
             // The two relays of a chunk choose different producers in each region.
-            let own_name = mesh.get_own_name(&epoch);
-            let own_index =
-                (epoch.producers.iter()).position(|producer| Some(producer.name) == own_name);
-            forward_chunk(
-                mesh,
-                &recipients,
-                index as usize + own_index.unwrap_or(0),
-                bytes,
-            );
+            let rotation = index as usize + find_own_index(mesh, &epoch);
+            forward_chunk(mesh, &recipients, rotation, bytes);
             return true;
         }
         false
@@ -340,7 +354,8 @@ impl StreamReceiver {
         assembly.fragments.add_fragment(fragment, is_routed, now)
     }
 
-    fn accept_chunk(&mut self, chunk: Chunk) -> Option<Round> {
+    /// `message` is the encoding in which `chunk` has arrived.
+    fn accept_chunk(&mut self, chunk: Chunk, message: &Bytes) -> Option<Round> {
         let round = chunk.position.round();
         if self
             .assemblies
@@ -356,8 +371,13 @@ impl StreamReceiver {
             "received a chunk"
         );
         let digest = chunk.compute_digest(&self.chain_id);
-        self.get_authenticated_assembly(chunk.position, &digest, &chunk.signature)?
-            .add_chunk(digest, chunk);
+        let is_producer = self.mesh.is_some();
+        let assembly =
+            self.get_authenticated_assembly(chunk.position, &digest, &chunk.signature)?;
+        if is_producer && assembly.needs_chunk(&chunk) {
+            (assembly.retained_chunks).add_message(chunk.index, message.clone(), false);
+        }
+        assembly.add_chunk(digest, chunk);
         Some(round)
     }
 
@@ -457,4 +477,10 @@ fn list_recipients(
         Some(*name) != leader && route.as_ref().is_none_or(|route| route.contains(name))
     });
     recipients
+}
+
+fn find_own_index(mesh: &Mesh, epoch: &EpochConfig) -> usize {
+    let own_name = mesh.get_own_name(epoch);
+    let mut producers = epoch.producers.iter();
+    (producers.position(|producer| Some(producer.name) == own_name)).unwrap_or(0)
 }

@@ -61,6 +61,7 @@ pub(crate) struct StreamSender {
     mesh: Mesh,
     peers: Vec<Name>,
     is_coded: bool,
+    has_sent_fragments: bool,
     network: Network,
     feedback: StreamFeedback,
     withheld_chunks: Option<Vec<OutgoingChunk>>,
@@ -81,6 +82,7 @@ impl StreamSender {
             signer: ChunkSigner::new(chain_id, position),
             peers: mesh.list_peers(epoch),
             is_coded: has_coded_streams(epoch),
+            has_sent_fragments: false,
             mesh,
             network,
             feedback,
@@ -109,6 +111,13 @@ impl StreamSender {
         };
         let message = encode_message(&seal);
         (self.mesh.sender).send(Channel::Blocks, &self.peers, message.clone());
+        // A burst can fill the uplink's queue, which then drops both datagrams of a seal.
+        if self.has_sent_fragments {
+            let regions = self.mesh.sender.get_links().get_regions();
+            let mut distant_peers = self.peers.clone();
+            distant_peers.retain(|peer| !regions.is_near(peer));
+            (self.mesh.sender).send_in_order(Channel::Blocks, &distant_peers, message.clone());
+        }
         self.network.publish_stream(message);
     }
 
@@ -131,7 +140,7 @@ impl StreamSender {
         }
     }
 
-    fn send_chunk(&self, outgoing: OutgoingChunk) {
+    fn send_chunk(&mut self, outgoing: OutgoingChunk) {
         let OutgoingChunk {
             chunk,
             has_large_entry,
@@ -147,7 +156,8 @@ impl StreamSender {
             has_large_entry,
             self.is_coded,
         )
-        .unwrap_or_else(|| broadcast_chunk(mesh, peers, chunk));
+        .inspect(|_| self.has_sent_fragments = true)
+        .unwrap_or_else(|| broadcast_chunk(mesh, peers, chunk, self.has_sent_fragments));
         debug!(
             epoch,
             view,
@@ -161,7 +171,7 @@ impl StreamSender {
         if index == 0 {
             emit_event(NodeEvent::StreamStarted { epoch, view });
         }
-        (self.feedback).retain_chunk(self.round, message.clone());
+        (self.feedback).retain_chunk(self.round, index, message.clone());
         self.network.publish_stream(message);
     }
 }

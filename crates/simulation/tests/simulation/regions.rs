@@ -1,6 +1,6 @@
 //! Four regions, and the loss of one, in simulated time.
 
-use meterchain_simulation::{Scenario, Topology};
+use meterchain_simulation::{Fault, Scenario, Topology};
 
 use crate::run_checked;
 
@@ -21,4 +21,21 @@ fn chain_continues_while_a_region_is_cut_off_and_after_it_returns() {
         (500..1_000).contains(&latencies_ms[0]) && latencies_ms[1] < 5_000,
         "{latencies_ms:?}"
     );
+}
+
+/// Each call stands for 100 transactions of 10 µs, so the load is 40,000 a second. The quorum spans the
+/// longest link, and is idle for its round trip between two blocks.
+#[test]
+fn backlog_of_a_pause_drains_while_a_region_is_lost() {
+    let mut scenario = Scenario {
+        topology: Topology::create_four_regions(),
+        transfers_per_second: 400,
+        transfer_bytes: 100,
+        transaction_time_us: 1_000,
+        ..Scenario::new(1, 13, 30_000)
+    };
+    scenario.cut_off_region(4_000, 26_000, 1);
+    scenario.add_fault(16_000, 3_000, [0, 7], Fault::Pause);
+    let latency_ms = run_checked(&scenario).get_window_latency_ms(25_000..29_000, 99);
+    assert!(latency_ms <= 1_500, "{latency_ms} ms");
 }

@@ -8,9 +8,11 @@ mod build;
 #[cfg(test)]
 mod tests;
 
+use std::time::Duration;
+
 use meterchain_consensus::ViewContext;
 use meterchain_leader::turn::Schedule;
-use meterchain_types::timing::{Now, PARENT_TIMEOUT};
+use meterchain_types::timing::{MIN_BUILD_TIME, Now, PARENT_TIMEOUT};
 use meterchain_types::{Hash, PublicKey};
 use tokio::sync::oneshot;
 
@@ -67,6 +69,26 @@ struct Turn {
 struct Draft {
     view: ViewContext,
     schedule: Schedule,
+    /// Whether it takes no further step, because its view is about to be granted.
+    is_closed: bool,
+}
+
+impl Draft {
+    fn new(view: ViewContext, schedule: Schedule) -> Self {
+        Self {
+            view,
+            schedule,
+            is_closed: false,
+        }
+    }
+
+    /// Returns when its next step is due, unless it takes none. A late draft continues past its slot,
+    /// since its view is still a round trip away.
+    fn get_step_time(&self, now: Uptime, round_trip: Duration) -> Option<Uptime> {
+        let step_time = self.schedule.next_step_time;
+        let end_time = self.schedule.get_latest_seal_time(round_trip);
+        (!self.is_closed && step_time.max(now) < end_time).then_some(step_time)
+    }
 }
 
 #[derive(Default)]
@@ -84,6 +106,8 @@ pub(super) struct Proposer {
     state: State,
     /// The latest round that the engine has given to this node, or that needs no draft.
     granted_round: Round,
+    /// The time in which a quorum answers.
+    pub round_trip: Duration,
 }
 
 impl Proposer {
@@ -92,6 +116,7 @@ impl Proposer {
             public_key,
             state: State::Idle,
             granted_round: Round::default(),
+            round_trip: Duration::ZERO,
         }
     }
 
@@ -138,8 +163,8 @@ impl Proposer {
             State::Drafting(draft) => draft.schedule.next_step_time = next_step_time,
             State::Building(_, schedule) => {
                 schedule.next_step_time = next_step_time;
-                if schedule.can_postpone_seal(now) && is_behind() {
-                    schedule.postpone_seal(now);
+                if schedule.can_postpone_seal(now, self.round_trip) && is_behind() {
+                    schedule.postpone_seal(now, self.round_trip);
                 }
             }
             State::Idle | State::AwaitingParent(..) => {}
@@ -150,9 +175,7 @@ impl Proposer {
     pub fn get_deadline(&self, now: Uptime) -> Option<Uptime> {
         match &self.state {
             State::Idle => None,
-            State::Drafting(Draft { schedule, .. }) => (schedule.next_step_time.max(now)
-                < schedule.seal_time)
-                .then_some(schedule.next_step_time),
+            State::Drafting(draft) => draft.get_step_time(now, self.round_trip),
             State::AwaitingParent(turn, _) => Some(turn.parent_deadline),
             State::Building(_, schedule) => Some(schedule.next_step_time.min(schedule.seal_time)),
         }
@@ -193,7 +216,11 @@ impl Proposer {
     ) -> (State, Option<ProposerAction>) {
         match (draft, self.predict_turn(fork_choice)) {
             (Some(draft), Some(view)) if draft.view == view => {
-                let action = poll_step(&draft.schedule, now);
+                // A turn that began now would last at least this long.
+                let seal_time = draft.schedule.seal_time.max(now.uptime + MIN_BUILD_TIME);
+                let action = (draft.get_step_time(now.uptime, self.round_trip))
+                    .filter(|step_time| *step_time <= now.uptime)
+                    .map(|_| ProposerAction::Step { seal_time });
                 (State::Drafting(draft), action)
             }
             (_, Some(view)) => {
@@ -202,13 +229,13 @@ impl Proposer {
                     view,
                     slot: schedule.slot,
                 });
-                (State::Drafting(Draft { view, schedule }), Some(action))
+                (State::Drafting(Draft::new(view, schedule)), Some(action))
             }
             // The engine enters a view shortly before it grants it.
             (Some(mut draft), None)
                 if Round::of_view(&draft.view) >= fork_choice.get_entered_round() =>
             {
-                draft.schedule.seal_time = Uptime::ZERO;
+                draft.is_closed = true;
                 (State::Drafting(draft), None)
             }
             (draft, None) => (State::Idle, draft.map(|_| ProposerAction::Discard)),
@@ -280,7 +307,7 @@ fn poll_parent(
             slot: schedule.slot,
         });
         (
-            State::AwaitingParent(turn, Some(Draft { view, schedule })),
+            State::AwaitingParent(turn, Some(Draft::new(view, schedule))),
             Some(action),
         )
     }

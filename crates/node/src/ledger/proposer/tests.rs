@@ -102,6 +102,16 @@ fn draft_is_published_with_the_turn_and_sealed_on_the_slot_boundary() {
 }
 
 #[test]
+fn late_draft_executes_while_it_waits_for_a_distant_quorum() {
+    let mut fixture = Fixture::new();
+    fixture.proposer.round_trip = Duration::from_millis(220);
+    fixture.run_for(470);
+    fixture.accept_parent();
+    let expected = ["start 470", "step 470", "step 670", "step 870"];
+    assert_eq!(fixture.run_for(1_000), expected);
+}
+
+#[test]
 fn draft_for_another_parent_or_a_later_slot_is_never_published() {
     for (parent_view, clock_jump_us) in [(0, 0), (1, 2_000_000)] {
         let mut fixture = Fixture::new();
@@ -182,8 +192,16 @@ fn turn_that_the_engine_has_left_is_discarded() {
 
 #[test]
 fn turn_after_a_skipped_view_fills_the_missed_slot_until_the_backlog_is_gone() {
-    for (backlog_ms, expected_seal_ms) in [(0, 50), (120, 130), (900, 220)] {
+    for (backlog_ms, round_trip_ms, expected_seal_ms) in [
+        (0, 0, 50),
+        (120, 0, 130),
+        (900, 0, 220),
+        (0, 220, 50),
+        (900, 220, 440),
+        (900, 9_000, 500),
+    ] {
         let mut fixture = Fixture::new();
+        fixture.proposer.round_trip = Duration::from_millis(round_trip_ms);
         let _receiver = fixture.begin_turn(0);
         let mut time_ms = 0;
         loop {

@@ -1,6 +1,6 @@
 # On thin links, each attempt to include a large transaction can delay everyone by a few seconds
 
-Status: open.
+Status: fixed as far as a link allows. All but the last paragraph describes release 0.4.0.
 
 It remains of [the stall that a stress tester found](../fixed/scheduling/large-transactions-stall-thin-links.md). With calls of 500,000 bytes pending, light calls had a p99 of 2.6 s
 with 7 producers at 20 Mbit/s, and 3.5 s with 21 at 50 Mbit/s. Most of the large calls did not become final.
@@ -12,5 +12,7 @@ with 7 producers at 20 Mbit/s, and 3.5 s with 21 at 50 Mbit/s. Most of the large
 **Why it is open.** At 20 Mbit/s, forwarding 500,000 bytes and sending them twice takes 600 ms, which exceeds a slot. One route would halve the sending, but would depend
 on every producer. Never trying would keep large calls off all links.
 
-**Test.** `large_calls_cost_no_slot_at_10_mbit`, which passes since the simulation keeps a downlink free until a packet arrives. `large_calls_cost_no_slot_at_20_mbit` missed 3 slots only while the simulation delivered each message at once. The first test of 20 Mbit/s
-modelled one relay that sends five copies. Fragments ended that, so `0da7c75` replaced it with a simulation, but only at 10 Mbit/s.
+**Fix.** A late block [keeps its view](../../../decisions/consensus/view-deadline.md), the leader sends 1.2 to 1.5 times the transaction instead of twice, and
+[no second one follows](../../../decisions/node/block-size-controller.md) while the links have a queue. The back-off is deleted. The block is still late by the transfer's time, about 0.5 s at 10 Mbit/s.
+`large_calls_cost_no_slot_at_10_mbit` and `large_calls_cost_no_slot_at_20_mbit` are the tests. The former already passed once the simulation
+[kept a downlink free](../draws/datagram-burst-silences-leader.md) until a packet arrives. The tester's devnet runs were not repeated.

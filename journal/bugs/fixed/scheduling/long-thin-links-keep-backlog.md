@@ -1,6 +1,6 @@
 # On links that are both thin and long, the backlog after a halt costs further views
 
-Status: open.
+Status: fixed. All but the last paragraph describes release 0.4.0.
 
 A tester of the network found it. With 4 producers at 20 Mbit/s and 160 to 200 ms apart one way, up to 360 calls with a lifetime of 20 s expired after a halt of 4 s.
 In the simulation, 7 producers 120 ms apart missed 36 slots for such a halt.
@@ -25,4 +25,5 @@ moved the mean of missed slots from 24.6 to 25.3, and the mean p99 from 15.9 to 
 **Attempts.** At that distance, pacing [caps links that have enough bandwidth](../fixed/scheduling/pacing-caps-distant-links.md). It still did so when it applied only after a lost view and
 allowed for the round trip. Pacing that waits for a second lost view came too late even on short links.
 
-**Test.** `known_issue_backlog_drains_on_links_that_are_both_thin_and_long`.
+**Fix.** [One controller](../../../decisions/node/block-size-controller.md) limits a block by the measured rate at any distance. `backlog_drains_on_links_that_are_both_thin_and_long`
+is the test. Chunks are now also compressed, and the tester's devnet runs were not repeated.
