@@ -2,7 +2,7 @@
 //!
 //! The fair order puts every leftover on the busiest senders. Their transactions would wait for ever
 //! under overload, and would otherwise end up in batches of their own, which one thread executes
-//! while the others idle (`journal/decisions/node/leader-pipeline.md`).
+//! while the others idle (`journal/decisions/node/parallel-selection.md`).
 
 use std::cmp::Reverse;
 

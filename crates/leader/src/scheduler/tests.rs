@@ -28,7 +28,8 @@ struct Leader {
 }
 
 impl Leader {
-    /// Returns a leader for which the probe contract's action is proven.
+    /// Returns a leader for which the probe contract's action is proven, with so many calls that
+    /// one sender's slow ones hardly change its estimate.
     fn new(thread_count: usize) -> Self {
         let mut genesis = create_genesis(1, PLAYER_COUNT);
         genesis.parameters = Default::default();
@@ -39,7 +40,7 @@ impl Leader {
             scheduler: Scheduler::new(ledger.clone()),
             chain,
         };
-        leader.push_calls(100..200, CHEAP_COUNT, false);
+        leader.push_calls(0..PLAYER_COUNT, CHEAP_COUNT, false);
         leader.run_all();
         leader.scheduler = Scheduler::new(ledger);
         (leader.scheduler).set_threads(thread_count, &WorkerPool::inline());
@@ -140,7 +141,7 @@ fn backlog_of_slow_calls_counts_with_its_own_cost_between_the_others() {
         for first_player in [1, 101, 201] {
             leader.push_calls(first_player..first_player + 100, CHEAP_COUNT, false);
             let senders = leader.run_next().unwrap();
-            assert!(count_calls(&senders[..100], 0) <= 1);
+            assert_eq!(count_calls(&senders[..100], 0), 0);
         }
     }
 }

@@ -95,7 +95,7 @@ impl Build {
         let costs = services.mempool.get_cost_ledger();
         let mut source = TransactionSource::new(round, own_name, costs, services.inbox.clone());
         let thread_count = services.chain.get_execution_thread_count();
-        (source.scheduler).set_threads(thread_count, services.chain.verifier().get_workers());
+        (source.scheduler).set_threads(thread_count, services.chain.get_workers());
         Ok(Self {
             round,
             limits: SizeLimits::new(builder.get_usage()),
