@@ -55,6 +55,7 @@ One run at 40,000 a second, with `east` cut off for 45 s. Its leaders were skipp
 The loss itself stopped finality for 4.9 s, and a later block for 2 s. **With almost no spare voter, every lost chunk stops the chain until it is repaired.** The last block of
 `east` had reached a quorum that included `east`. Six survivors lacked its end, and no view could end without them. They asked the dead leader, and then
 one peer every 300 ms in the order of the epoch, which began with their equally empty neighbours and the farthest region. A node now asks the nearest live producer that voted for the block.
+A simulation of that loss had a gap of 2,690 ms with the old order, and stays within 1,500 ms now.
 
 What remains: two healthy leaders lost turns as `failed_turns`, one whose chunks were lost and one whose block was late in the backlog. Each skip cost a round of votes.
 Excusing a turn whose timely votes and silent producers together make a quorum would not have excused the first, for which 11 voters were late. A false skip is cheaper than a rule

@@ -117,7 +117,8 @@ This rule had loosened several fault tests. Restoring them led to these changes,
 | The leader sends a beacon every 20 ms, and time is counted in ticks of 20 ms | Silence ends a view after 0.34 s instead of 0.4 to 0.5 s. The status interval and the coarse tick had made up the rest. It also deleted the separate beacons for release 0.4.0 |
 | A slot is filled until 100 ms before the next one, instead of 270 ms | With the beacons, a leader frozen at the handover costs no slot, and the gap is within 1 s again. The two were not measured apart |
 | Voters announce a skip three views ahead, and the leader declines | Under a CPU limit, a leader that did not know of its failed turn drafted a loss in a view that the others skipped. It no longer does |
-| A build without a step or a unit of fuel for 1 s declines | The gap is within 2.5 s, instead of the length of the stall up to 20 s |
+| A build without a step or a unit of fuel for 1 s declines | The gap is within 2.5 s, instead of 10.3 s in the test's stall |
+| More than `f` stalled voters end no view | With two of four disks at 2 s, the others gave each view up just before its notarization: 0 final blocks in 35 s, and now at least 3. Counting silent peers toward that bound let faulty producers turn the rule off |
 
 The p99 beside degraded producers counts the whole run again, and is 507 or 508 ms for six of the seven faults.
 Two assertions stay expected failures, because they contradict the promise: [900 ms at the seal](../../bugs/open/leader-frozen-at-its-seal.md)
