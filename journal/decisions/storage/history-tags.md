@@ -1,5 +1,7 @@
 # Finding transactions by sponsor and by topic
 
+> Its rule for a topic that equals the sender is **superseded** by [readers-of-large-blocks](readers-of-large-blocks.md).
+
 ## The problem
 
 A sponsor's history lacked what it paid, and a player could find an incoming payment only by reading every event. Topics depend on the ABI that was deployed at
