@@ -34,6 +34,23 @@ The model was wrong in one respect. It broke ties oldest first, but a leader tha
 Each row is one run of 12 to 25 s: 2 producers and a follower on 2 cores each, `--capacity 7000`, 100,000 accounts, 15,000 a second over 2,000 sockets. The first row had 20,000 a second over HTTP.
 The probe sends 100 a second from uniformly chosen accounts. The chain finalized 7,300 to 7,600 a second in all of them.
 
+## Before and after
+
+One run each on the same three nodes, on a shared machine. *Before* is de503a64, so other changes are in the difference too. A call is *lost* if its client saw no
+answer within its lifetime of 20 s. Over HTTP, a batch's answer waits for its slowest call.
+
+| Load | Version | Final per second | Refused; lost | Accepted: p99; max, ms | Probe: p99, ms; refused |
+|---|---|---|---|---|---|
+| `--capacity 7000`; 15,000 a second over sockets for 30 s | Before | 7,444 | 0; 103,852 | 19,720; 19,941 | 4,499; 0 |
+| | After | 7,230 | 226,016; 0 | 4,268; 5,759 | 616; 1.5% |
+| Limited by the processors; 90,000 a second over HTTP for 20 s, `--resend-after 2` | Before | 10,117 | 53,543; 1,337,278 | 22,973; 23,041 | 13,272; 5% |
+| | After | 20,552 | 350,286; 619,113 | 22,262; 22,996 | 8,214; **45%** |
+| The same for 15 s without resends | After | 27,022 | 915,550; 0 | 11,171; 11,642 | 4,378; **23%** |
+
+**Where the processors are the limit, the goal is missed.** We did not measure that layout's capacity, so 90,000 may be over three times it. Without resends, the first
+two seconds admitted 149,000 calls, five seconds of work. With them, the nodes got 7.4 million repeats. Light senders are refused more than before, because one `mempool_full` exposes a connection to
+the refusal budget, which then sheds its next requests as `overloaded`. A limit on the pool from the replay speed that leaders already measure would bound the onset; it was not built.
+
 ## A pause
 
 The first version added missed slots to the wait that counts as late. On 33 machines, the loss of a region cost 13 slots, blocks had only 30% to spare, and the fair order made the busiest senders
@@ -47,4 +64,4 @@ Missed slots now explain a backlog *size*, of two blocks each, and three blocks 
 - Calls that bill 1 ms or more start no window for the pool, only for their senders. With a smallest window of 8, a checker's 100 such senders at six nodes waited for up to 50 s.
   It now shrinks to 2 when many senders have one, which took the model's longest wait from 31 slots to at most 8. The checker's run was not repeated.
 - The windows come after the account's check, although that costs a refusal a state read, so that an account over its allowance gets the same answer everywhere.
-- It adds 17 constants. They were chosen on the model and on one devnet workload.
+- It adds 19 constants. They were chosen on the model and on one devnet workload.

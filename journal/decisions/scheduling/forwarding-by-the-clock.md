@@ -36,6 +36,8 @@ forwarders alone, before the block-size controller changed.
 | One of four producers delayed by 2 s, p99 ms | Up to 8,000 by its test | 2,858 |
 | The same with 1.5 s, at 4,000 a second | Up to 8,000 by its test | 2,496 |
 
+A producer whose replay falls further behind with each block has a p99 of at most 700 ms in its test, and of 8,994 ms if the forwarder aims by the replayed head again.
+
 The pause got worse. In that run one more leader lost its turn, and the pacing of that time kept the next blocks small. With the new
 controller and scheduler the same case had a p99 of 6,056 ms and one more missed slot, so pacing was not the only cause. We suspect the order: what a block leaves of the
 oldest part returns after the next leader has got the second part, and joins its sender's queue behind newer transactions. That was not traced.
