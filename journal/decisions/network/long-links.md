@@ -1,6 +1,6 @@
 # Long, lossy links
 
-Supersedes the choice of relays in `leader-pipeline.md`.
+Supersedes the choice of relays in `leader-pipeline.md`. [Coded chunks](coded-chunks.md) change the routes of large ones, and the repairs.
 
 ## Problem
 

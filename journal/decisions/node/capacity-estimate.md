@@ -1,6 +1,6 @@
 # One capacity estimate
 
-This entry supersedes the flow window of `block-sizing.md`. Its storage limits remain.
+This entry supersedes the flow window of `block-sizing.md`. Its storage limits remain. [The controller](block-size-controller.md) supersedes this entry's limits on links.
 
 ## Problem
 

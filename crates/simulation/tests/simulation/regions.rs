@@ -36,6 +36,6 @@ fn backlog_of_a_pause_drains_while_a_region_is_lost() {
     };
     scenario.cut_off_region(4_000, 26_000, 1);
     scenario.add_fault(16_000, 3_000, [0, 7], Fault::Pause);
-    let latency_ms = run_checked(&scenario).get_window_latency_ms(25_000..29_000, 99);
+    let latency_ms = run_checked(&scenario).get_window_latency_ms(23_000..29_000, 99);
     assert!(latency_ms <= 1_500, "{latency_ms} ms");
 }

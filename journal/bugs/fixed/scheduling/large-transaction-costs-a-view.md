@@ -2,12 +2,12 @@
 
 Status: fixed as far as a link allows. All but the last paragraph describes release 0.4.0.
 
-It remains of [the stall that a stress tester found](../fixed/scheduling/large-transactions-stall-thin-links.md). With calls of 500,000 bytes pending, light calls had a p99 of 2.6 s
+It remains of [the stall that a stress tester found](large-transactions-stall-thin-links.md). With calls of 500,000 bytes pending, light calls had a p99 of 2.6 s
 with 7 producers at 20 Mbit/s, and 3.5 s with 21 at 50 Mbit/s. Most of the large calls did not become final.
 
 **Cause.** The leader sends each byte twice, and several holders can forward to it at once. Light traffic does not reveal the bandwidth, so only an attempt shows that it is too low.
 
-**Attempt.** [Sending in fragments](../fixed/scheduling/relay-repeats-large-transaction.md) removed the missed slots at 50 Mbit/s, and about half of them at 10 and 20 Mbit/s.
+**Attempt.** [Sending in fragments](relay-repeats-large-transaction.md) removed the missed slots at 50 Mbit/s, and about half of them at 10 and 20 Mbit/s.
 
 **Why it is open.** At 20 Mbit/s, forwarding 500,000 bytes and sending them twice takes 600 ms, which exceeds a slot. One route would halve the sending, but would depend
 on every producer. Never trying would keep large calls off all links.

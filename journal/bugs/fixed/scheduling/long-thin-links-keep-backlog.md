@@ -5,7 +5,7 @@ Status: fixed. All but the last paragraph describes release 0.4.0.
 A tester of the network found it. With 4 producers at 20 Mbit/s and 160 to 200 ms apart one way, up to 360 calls with a lifetime of 20 s expired after a halt of 4 s.
 In the simulation, 7 producers 120 ms apart missed 36 slots for such a halt.
 
-**Cause.** It is [the backlog on thin links](../fixed/scheduling/thin-link-backlog-persists.md), whose pacing is off if the round trip to a quorum exceeds 200 ms.
+**Cause.** It is [the backlog on thin links](thin-link-backlog-persists.md), whose pacing is off if the round trip to a quorum exceeds 200 ms.
 
 **Release 0.3.0 has it too.** It lost no call in the tester's three runs, which suggested a regression. The table has 21 runs of each release build, side by side on a busy machine,
 with 40,000 calls in 40 s. The longest latencies are close to the lifetime, so the expired calls vary widely.
@@ -22,7 +22,7 @@ with 40,000 calls in 40 s. The longest latencies are close to the lifetime, so t
 These runs show no regression, though they cannot exclude a small one. In 12 simulated runs, undoing both transport changes (peers stay near, and acknowledgements restart timeouts)
 moved the mean of missed slots from 24.6 to 25.3, and the mean p99 from 15.9 to 15.4 s.
 
-**Attempts.** At that distance, pacing [caps links that have enough bandwidth](../fixed/scheduling/pacing-caps-distant-links.md). It still did so when it applied only after a lost view and
+**Attempts.** At that distance, pacing [caps links that have enough bandwidth](pacing-caps-distant-links.md). It still did so when it applied only after a lost view and
 allowed for the round trip. Pacing that waits for a second lost view came too late even on short links.
 
 **Fix.** [One controller](../../../decisions/node/block-size-controller.md) limits a block by the measured rate at any distance. `backlog_drains_on_links_that_are_both_thin_and_long`

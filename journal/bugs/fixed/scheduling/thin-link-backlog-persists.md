@@ -33,7 +33,7 @@ The higher rate did not help at 160 ms either, where the median after a halt was
 
 **Cost.** After a stall, blocks grow over a few round trips. With producers 95 ms apart at 5,500 a second, the simulated p99 after a
 halt of 6 s rose from 7.1 to 9.1 s. A link that really becomes long uses TCP for 10 s. Links that are both thin and longer than the
-limit [keep the bug](../../open/long-thin-links-keep-backlog.md).
+limit [keep the bug](long-thin-links-keep-backlog.md).
 
 **Tests.** `backlog_after_a_pause_drains_under_the_same_load`, `only_the_blocks_after_a_stall_are_paced_unless_the_quorum_is_very_distant`. `near_peer_becomes_distant_only_if_its_round_trip_stays_long`
 and `message_behind_an_acknowledged_one_gets_a_new_timeout` cover the transport.
