@@ -17,4 +17,8 @@ without their certificates pass every check, and are exactly what an honest long
 last resort after two rounds over all peers, which allowed a limit of 96 MiB. A lower one would put those rounds, at
 four connections a second, before the runs of up to 86 MiB that an ordinary stall leaves.
 
+**Not tried.** A request for the headers up to the next certificate would prove each block before it is read, and bound a response to one block. Peers
+of release 0.4.0 lack it, so only protocol version 5 could require it. A node with 8 cores now has 16 requests in flight instead of 4, each of which
+can hold 16 MiB.
+
 **Test.** `access::known_issue_faulty_peer_fills_a_large_buffer`.

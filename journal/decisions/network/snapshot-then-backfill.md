@@ -49,3 +49,23 @@ it would reduce a slow disk to a few blocks for each sync.
 - With the snapshot in place after 0.8 s, the simulated halt still grew from 9 to 15 slots. A disk whose last block is over 10 s old surveys its peers for 4 s
   instead of 1 s, in case it is a backup, and an empty disk's last block is the genesis. A lost disk is no witness, and every quorum includes one that
   surveys for itself, so it now takes the short survey.
+
+## Results
+
+`scripts/measure-rejoin emptied` on four producers with 2 cores each, at 4,000 transactions a second. Each figure is one run on a shared machine.
+
+| Chain | Halt before | Halt now | History complete |
+|---|---|---|---|
+| 800,000 transactions | 12.7 s | 3.9 s | 7.8 s |
+| 1,320,000 transactions | Not run | 6.1 s | 7.2 s |
+
+In the longer run, the snapshot was installed 1.6 s after the start. The rejoin gate took the rest: its survey and poll, and the 2 s before it releases a nullify vote.
+The audit with 4 producers passed, with 13 snapshots on its producers and standbys. The one with 21 producers was not run with this change.
+
+## What remains
+
+- A producer that writes to an archive still replays, from the archive's latest snapshot if it is empty.
+- `storage.archive = true` promised that a node never skips blocks that no peer has. The first version broke that, and its test showed it. Such a producer takes a
+  snapshot only after a peer has supplied its next block.
+- Blocks that only one node has stay at risk until a backfill has copied them, whereas a producer used to have them before it was ready.
+- The simulation takes snapshots, but runs no backfill, which needs a thread.
