@@ -53,6 +53,10 @@ waiting for the state root and 0.13 on the seal.
 | 7 | 100,000 a second for 8 s: p99 610, 617 and 6,277 ms; 52 to 56 µs of CPU, before the packer ran from the first block | 130,000 a second would fill all seven cores |
 | 2 | Offered 34,000 for 8 s, 7 producers: 32,800, 31,600 and 32,800 final, with 3 to 5% not executed; 51 to 53 µs | 45,000 a second allow 44 µs. The executing thread alone takes 20, and signatures 11 on that machine |
 
+With a million accounts, ea3be2fc ran six times on 4 producers with 7 cores, at 90,000 a second for 15 s. Four runs executed everything, with a p99 of 602, 609, 614
+and 1,015 ms and 60 to 63 µs. **Two fell to 68,600 and 72,900 a second**, with 73 µs and a fifth not executed. The host withheld cores in one of those,
+and the cause of the other is unknown. So 90,000 is not yet a capacity. No run of 150 s was made, and none with a million accounts on 2 or 14 cores was completed.
+
 On two cores de503a64 finalized 28,600, 30,300 and 34,000 a second in alternating runs, with 47 to 51 µs, and lost nothing. Its packer had not
 started yet, which is 4 µs. **Two cores have thus not become measurably faster.**
 
