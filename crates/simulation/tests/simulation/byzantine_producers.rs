@@ -136,8 +136,7 @@ fn valid_block_is_fetched_when_its_chunks_differ_or_are_withheld() {
     }
 }
 
-#[test]
-fn finality_continues_with_6_byzantine_producers_of_21() {
+fn check_6_byzantine_producers_of_21(genesis_rules: &'static Rules) {
     let byzantine_styles = [
         VotingStyle::Echo,
         VotingStyle::SelectiveEcho,
@@ -146,10 +145,22 @@ fn finality_continues_with_6_byzantine_producers_of_21() {
     .repeat(2);
     let report = run_checked(&Scenario {
         byzantine_styles,
+        genesis_rules,
         ..Scenario::new(1, 21, 60_000)
     });
     for attack in Attack::list_all() {
         assert_reached(&report, &format!("attack.{attack:?}"), 1);
     }
     assert_reached(&report, "chain.final_blocks", 60);
+}
+
+#[test]
+fn finality_continues_with_6_byzantine_producers_of_21() {
+    check_6_byzantine_producers_of_21(Rules::LATEST);
+}
+
+/// Version 4 has no substitutes, so each attack comes from the leader of its view.
+#[test]
+fn finality_continues_with_6_byzantine_producers_of_21_that_keep_their_views() {
+    check_6_byzantine_producers_of_21(Rules::V4);
 }
