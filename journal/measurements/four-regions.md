@@ -7,3 +7,5 @@ simulation scales the load down a hundredfold. The smallest network that has the
 
 **Second question.** The first run found slow repairs of a dead leader's block, blocks too small for a backlog, early refusals, and 4-core followers without
 spare processor time. Do the fixes hold a lost region and 60,000 a second once the followers have 8 cores, so that they hide nothing else?
+
+**Third question.** The hosts took up to 60% of the second set's processor time. Is its result that of the code or of those hosts?
