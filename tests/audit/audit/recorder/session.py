@@ -142,7 +142,7 @@ def record_session(options: RecordingOptions, inject_faults: Callable[[], object
         stop_polling.set()
         for poller in pollers:
             poller.result()
-    # The checker requires every block on each producer, also on one that has started from a snapshot.
+    # The checker requires every block on each producer, also after a start from a snapshot.
     wait_until(lambda: have_producers_all_blocks(nodes))
     logger.info("collecting the final chain")
     collect_end_state(nodes, devnet_directory, output_directory, bench_report, failures)
