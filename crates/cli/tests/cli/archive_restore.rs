@@ -60,10 +60,13 @@ fn get_pack_path(devnet: &TestDevnet, height: u64) -> PathBuf {
 /// Starts a node, and returns its height once its API answers.
 pub fn start_node(devnet: &TestDevnet, name: &str) -> u64 {
     devnet.run_verb(&format!("start {name}"));
+    // A node that learns of a recovery restarts, so a second request could find no listener.
+    let mut status = None;
     wait_until("the node's API answers", || {
-        get_json(&devnet.get_url(name), "/v1/status").is_ok()
+        status = get_json(&devnet.get_url(name), "/v1/status").ok();
+        status.is_some()
     });
-    devnet.get_height(name)
+    status.unwrap()["final_height"].as_u64().unwrap()
 }
 
 #[test]
