@@ -25,7 +25,9 @@ The contract must know by itself, from the first call after an activation, wheth
 A module cannot contain its own digest when it is compiled, so `contract build` writes it over a placeholder, which the
 SDK reads with a volatile load. Every command that deploys refuses a module that still has the placeholder. Operators are not
 selections, because a row's type can overload them. A row with a `Deref` has none either, since [a review](../../reviews/rows-and-browser-store.md).
-A hand-written `Clone` or `Data` that changes its meaning is not detected.
+A hand-written `Clone`, `Data` or `KeyPart` could at first change the entries unnoticed. Now each trait's flag for the contract's own code is true by
+default, and only the SDK's types and derives clear it. The receiver of each `.clone()` is probed at compile time, because the key's type does not
+show `class.clone().id`. Refusing every `.clone()` would have rebuilt each index over a `String`.
 
 The earlier entry rejected a progress row because a version without the index cannot clear it. Making every plain write check for
 such a row would cost 6,000 fuel, a tenth of a `roll`. But `deploy` knows the history: after such a version it derives another

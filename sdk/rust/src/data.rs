@@ -3,8 +3,6 @@
 use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
-use core::marker::PhantomData;
-use core::ops::Deref;
 
 use crate::abi::{FieldDefault, Type};
 
@@ -20,9 +18,10 @@ pub trait Data: Sized {
     #[doc(hidden)]
     const FIELD_DEFAULTS: &'static [FieldDefault] = &[];
 
-    /// Whether a path of fields from this type can run the contract's own implementation of `Deref`.
+    /// Whether decoding a value or selecting its fields can run the contract's own code: an
+    /// implementation of this trait that is not derived, or one of `Deref`.
     #[doc(hidden)]
-    const HAS_DEREF: bool = false;
+    const HAS_CONTRACT_CODE: bool = true;
 
     /// Appends the encoding to `output`.
     fn encode(&self, output: &mut Vec<u8>);
@@ -52,27 +51,11 @@ pub trait Data: Sized {
     }
 }
 
-/// Tells whether the concrete type `T` implements `Deref`. If it does, the inherent constant hides
-/// that of [`WithoutDeref`].
-pub struct DerefProbe<T>(PhantomData<T>);
-
-impl<T: Deref> DerefProbe<T> {
-    #[doc(hidden)]
-    pub const IS_DEREF: bool = true;
-}
-
-/// The fallback of [`DerefProbe`].
-pub trait WithoutDeref {
-    #[doc(hidden)]
-    const IS_DEREF: bool = false;
-}
-
-impl<T> WithoutDeref for DerefProbe<T> {}
-
 macro_rules! implement_integers {
     ($($integer:ident)*) => {$(
         impl Data for $integer {
             const TYPE: Type = Type::Primitive(stringify!($integer));
+            const HAS_CONTRACT_CODE: bool = false;
 
             #[inline]
             fn encode(&self, output: &mut Vec<u8>) {
@@ -93,6 +76,7 @@ implement_integers!(u8 u16 u32 u64 u128 i8 i16 i32 i64 i128);
 
 impl Data for () {
     const TYPE: Type = Type::Primitive("unit");
+    const HAS_CONTRACT_CODE: bool = false;
 
     fn encode(&self, _output: &mut Vec<u8>) {}
 
@@ -103,6 +87,7 @@ impl Data for () {
 
 impl Data for bool {
     const TYPE: Type = Type::Primitive("bool");
+    const HAS_CONTRACT_CODE: bool = false;
 
     fn encode(&self, output: &mut Vec<u8>) {
         output.push(u8::from(*self));
@@ -122,6 +107,7 @@ fn encode_length(length: usize, output: &mut Vec<u8>) {
 
 impl Data for String {
     const TYPE: Type = Type::Primitive("string");
+    const HAS_CONTRACT_CODE: bool = false;
 
     fn encode(&self, output: &mut Vec<u8>) {
         encode_length(self.len(), output);
@@ -138,6 +124,7 @@ impl Data for String {
 
 impl<T: Data> Data for Option<T> {
     const TYPE: Type = Type::Option(&T::TYPE);
+    const HAS_CONTRACT_CODE: bool = T::HAS_CONTRACT_CODE;
 
     fn encode(&self, output: &mut Vec<u8>) {
         self.is_some().encode(output);
@@ -157,6 +144,7 @@ impl<T: Data> Data for Option<T> {
 
 impl<T: Data> Data for Vec<T> {
     const TYPE: Type = Type::List(&T::TYPE);
+    const HAS_CONTRACT_CODE: bool = T::HAS_CONTRACT_CODE;
 
     fn encode(&self, output: &mut Vec<u8>) {
         encode_length(self.len(), output);
@@ -170,6 +158,7 @@ impl<T: Data> Data for Vec<T> {
 
 impl<T: Data, const LENGTH: usize> Data for [T; LENGTH] {
     const TYPE: Type = Type::Array(&T::TYPE, LENGTH);
+    const HAS_CONTRACT_CODE: bool = T::HAS_CONTRACT_CODE;
 
     fn encode(&self, output: &mut Vec<u8>) {
         self.iter().for_each(|element| element.encode(output));
@@ -185,7 +174,7 @@ macro_rules! implement_tuple {
     ($($element:ident $index:tt),*) => {
         impl<$($element: Data),*> Data for ($($element,)*) {
             const TYPE: Type = Type::Tuple(&[$($element::TYPE),*]);
-            const HAS_DEREF: bool = $($element::HAS_DEREF)||*;
+            const HAS_CONTRACT_CODE: bool = $($element::HAS_CONTRACT_CODE)||*;
 
             fn encode(&self, output: &mut Vec<u8>) {
                 $(self.$index.encode(output);)*
@@ -207,6 +196,7 @@ implement_tuple!(A 0, B 1, C 2, D 3, E 4, F 5);
 /// A list of pairs. Decoding accepts any order and refuses a repeated key.
 impl<K: Data + Ord, V: Data> Data for BTreeMap<K, V> {
     const TYPE: Type = Type::Map(&<(K, V)>::TYPE);
+    const HAS_CONTRACT_CODE: bool = <(K, V)>::HAS_CONTRACT_CODE;
 
     fn encode(&self, output: &mut Vec<u8>) {
         encode_length(self.len(), output);

@@ -211,12 +211,13 @@ macro_rules! __expand_default {
 
 #[doc(hidden)]
 #[macro_export]
-macro_rules! __declare_has_deref {
+macro_rules! __declare_contract_code {
     ($name:ident $(, $field_type:ty)*) => {
-        const HAS_DEREF: bool = {
+        const HAS_CONTRACT_CODE: bool = {
             #[allow(unused_imports)]
-            use $crate::WithoutDeref as _;
-            $crate::DerefProbe::<$name>::IS_DEREF $(|| <$field_type as $crate::Data>::HAS_DEREF)*
+            use $crate::type_probes::WithoutDeref as _;
+            $crate::type_probes::DerefProbe::<$name>::IS_DEREF
+                $(|| <$field_type as $crate::Data>::HAS_CONTRACT_CODE)*
         };
     };
 }
@@ -236,7 +237,7 @@ macro_rules! __expand_data {
                 &[$((stringify!($field), <$field_type as $crate::Data>::TYPE)),+],
             );
 
-            $crate::__declare_has_deref!($name $(, $field_type)+);
+            $crate::__declare_contract_code!($name $(, $field_type)+);
 
             const FIELD_DEFAULTS: &'static [$crate::abi::FieldDefault] =
                 &[$($crate::__expand_default!(@describe $field_type; $($field_attribute)*)),+];
@@ -270,7 +271,7 @@ macro_rules! __expand_data {
             const TYPE: $crate::abi::Type =
                 $crate::abi::Type::Enum(stringify!($name), &[$(stringify!($variant)),+]);
 
-            $crate::__declare_has_deref!($name);
+            $crate::__declare_contract_code!($name);
 
             fn encode(&self, output: &mut $crate::prelude::Vec<u8>) {
                 output.push(match self { $(Self::$variant => Self::$variant as u8),+ });
@@ -310,7 +311,7 @@ macro_rules! __expand_data {
                     )),+],
                 );
 
-                $crate::__declare_has_deref!($name);
+                $crate::__declare_contract_code!($name $($($(, $element_type)+)? $($(, $field_type)+)?)+);
 
                 fn encode(&self, output: &mut $crate::prelude::Vec<u8>) {
                     output.push(match self { $(Self::$variant { .. } => __Tag::$variant as u8),+ });

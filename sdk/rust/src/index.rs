@@ -9,6 +9,7 @@ use core::panic::Location;
 use crate::abi::{Declaration, IndexDeclaration, IndexIdentity, MODULE_IDENTITY_PLACEHOLDER};
 use crate::key::{decode_whole_key, encode_row_key};
 use crate::store::{find_key, has_row, read_bytes, remove_row, write_bytes};
+use crate::type_probes::CloneReceiver;
 use crate::view_guard::run_index_function;
 use crate::{Data, Key, Table, TableAttribute};
 
@@ -24,7 +25,8 @@ const PROGRESS_PREFIX: &str = ".index\0";
 /// `contract deploy` builds an index whose definition may have changed, and reading it aborts with
 /// [`SdkError::IndexIncomplete`](crate::SdkError::IndexIncomplete) until then. An index with
 /// `#[table]` whose closure only selects fields, such as `|_, hero| (hero.class.clone(), hero.level)`,
-/// changes only with that text, unless a type in the row implements `Deref`. Any other index may change with each new module.
+/// changes only with that text, unless the contract's own code takes part: a `Deref` or a hand-written
+/// `Data` in the row, or a type of the contract that is cloned or part of a key. Any other index may change with each new module.
 pub type Index<K, V, I> = IndexOf<fn(&K, &V) -> I>;
 
 /// An [`Index`] with any type of key.
@@ -78,11 +80,19 @@ impl<K: Key, V: Data, I: Key> Index<K, V, I> {
     #[doc(hidden)]
     pub const fn declare(mut index: Self, attribute: TableAttribute) -> Self {
         index.declaration.is_listed = true;
-        // What looks like a field may be the result of a `Deref`, which can change elsewhere.
-        if let (Some(identity), false) = (attribute.identity, V::HAS_DEREF) {
+        // Such code can change while the closure's text stays the same.
+        let has_contract_code =
+            K::HAS_CONTRACT_TYPE || V::HAS_CONTRACT_CODE || I::HAS_CONTRACT_TYPE;
+        if let (Some(identity), false) = (attribute.identity, has_contract_code) {
             index.declaration.identity = identity;
         }
         index
+    }
+
+    /// Returns whether the `.clone()` that `_probe` describes can be the contract's own method.
+    #[doc(hidden)]
+    pub const fn has_contract_clone<R: CloneReceiver>(_probe: fn(&K, &V) -> R) -> bool {
+        R::HAS_CONTRACT_CODE
     }
 
     #[doc(hidden)]

@@ -11,6 +11,10 @@ use crate::{Data, Name};
 ///
 /// The byte order of the encodings equals the order of the values.
 pub trait KeyPart: Data {
+    /// Whether the contract defines this type, and so can change its encoding.
+    #[doc(hidden)]
+    const IS_CONTRACT_TYPE: bool = true;
+
     /// Appends the order-preserving encoding to `output`.
     fn encode_part(&self, output: &mut Vec<u8>) {
         self.encode(output);
@@ -22,14 +26,20 @@ pub trait KeyPart: Data {
     }
 }
 
-impl KeyPart for bool {}
+impl KeyPart for bool {
+    const IS_CONTRACT_TYPE: bool = false;
+}
 
-impl<const LENGTH: usize> KeyPart for [u8; LENGTH] {}
+impl<const LENGTH: usize> KeyPart for [u8; LENGTH] {
+    const IS_CONTRACT_TYPE: bool = false;
+}
 
 macro_rules! implement_integers {
     ($($integer:ty)*) => {$(
         // XOR with `MIN` inverts the sign bit of a signed integer and leaves an unsigned one as is.
         impl KeyPart for $integer {
+            const IS_CONTRACT_TYPE: bool = false;
+
             #[inline]
             fn encode_part(&self, output: &mut Vec<u8>) {
                 output.extend_from_slice(&(self ^ Self::MIN).to_be_bytes());
@@ -46,6 +56,8 @@ macro_rules! implement_integers {
 implement_integers!(u8 u16 u32 u64 u128 i8 i16 i32 i64 i128);
 
 impl KeyPart for Name {
+    const IS_CONTRACT_TYPE: bool = false;
+
     #[inline]
     fn encode_part(&self, output: &mut Vec<u8>) {
         output.extend_from_slice(self.as_str().as_bytes());
@@ -60,6 +72,8 @@ impl KeyPart for Name {
 
 /// The bytes 0 and 1 become `1, 1` and `1, 2`, so that a zero byte can end the part.
 impl KeyPart for String {
+    const IS_CONTRACT_TYPE: bool = false;
+
     fn encode_part(&self, output: &mut Vec<u8>) {
         for byte in self.bytes() {
             match byte {
@@ -87,6 +101,10 @@ pub trait Key: Sized {
     /// The types of the parts.
     const PART_TYPES: &'static [Type];
 
+    /// Whether the contract defines this type or that of a part.
+    #[doc(hidden)]
+    const HAS_CONTRACT_TYPE: bool = true;
+
     /// Appends the encodings of the parts to `output`.
     fn encode_key(&self, output: &mut Vec<u8>);
 
@@ -96,6 +114,7 @@ pub trait Key: Sized {
 
 impl<A: KeyPart> Key for A {
     const PART_TYPES: &'static [Type] = &[A::TYPE];
+    const HAS_CONTRACT_TYPE: bool = A::IS_CONTRACT_TYPE;
 
     #[inline]
     fn encode_key(&self, output: &mut Vec<u8>) {
@@ -112,6 +131,7 @@ macro_rules! implement_tuple {
         #[allow(unused_variables, reason = "the empty tuple has no parts")]
         impl<$($part: KeyPart),*> Key for ($($part,)*) {
             const PART_TYPES: &'static [Type] = &[$($part::TYPE),*];
+            const HAS_CONTRACT_TYPE: bool = false $(|| $part::IS_CONTRACT_TYPE)*;
 
             #[inline]
             fn encode_key(&self, output: &mut Vec<u8>) {

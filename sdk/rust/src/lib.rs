@@ -56,6 +56,8 @@ mod store;
 mod table;
 #[cfg(not(target_arch = "wasm32"))]
 pub mod testing;
+#[doc(hidden)]
+pub mod type_probes;
 mod view_guard;
 
 pub use call::Call;
@@ -78,8 +80,6 @@ pub use table::{AnyTable, MissingTableAttribute, Rows, Table};
 
 #[doc(hidden)]
 pub use call::{ActionOutput, decode_argument, finish_arguments, read_arguments, return_output};
-#[doc(hidden)]
-pub use data::{DerefProbe, WithoutDeref};
 #[doc(hidden)]
 pub use meterchain_sdk_macros::{__export, __keep_in_dependency};
 #[doc(hidden)]

@@ -65,6 +65,7 @@ impl Name {
 
 impl Data for Name {
     const TYPE: Type = Type::Primitive("name");
+    const HAS_CONTRACT_CODE: bool = false;
 
     fn encode(&self, output: &mut Vec<u8>) {
         output.push(self.length);

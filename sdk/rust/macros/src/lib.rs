@@ -36,16 +36,15 @@ pub fn table(attribute: TokenStream, item: TokenStream) -> TokenStream {
         return parse_tokens(r#"compile_error!("expected `#[table]` or `#[table(ordered)]`");"#);
     }
     let identity = match index_definition::find_field_selection(item.clone()) {
-        Some(text) => format!(r#"Some(b"{:016x}")"#, compute_digest(&text)),
-        None => "None".into(),
+        Some(selection) => selection.expand_identity(),
+        None => parse_tokens("::core::option::Option::None"),
     };
     // No function has this name, and no other table has these tokens. Comments do not count.
     let tokens = (item.clone().into_iter()).skip_while(|token| token.to_string() != "const");
     let digest = compute_digest(&TokenStream::from_iter(tokens).to_string());
-    let arguments = parse_tokens(&format!(
-        r#""build-indexes.{digest:016x}" {is_ordered} ::core::option::Option::{identity};"#
-    ));
-    forward_item("__expand_table", TokenStream::from_iter([arguments, item]))
+    let names = parse_tokens(&format!(r#""build-indexes.{digest:016x}" {is_ordered}"#));
+    let arguments = [names, identity, parse_tokens(";"), item];
+    forward_item("__expand_table", TokenStream::from_iter(arguments))
 }
 
 /// Implements `Data` for a struct with named fields, or for an enum.
