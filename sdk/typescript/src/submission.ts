@@ -44,7 +44,7 @@ export class Submission {
   isUnknownToNode = false;
   /** Whether the latest node has pruned the outcome, and its URL may lead to another node. */
   shouldRetryAtOnce = false;
-  /** The pause that the latest node has asked for because it is overloaded, or 0. */
+  /** The pause that the latest node has asked for: 0 if it has taken the transaction, `Infinity` if it has failed without asking. */
   retryAfterMs = 0;
   /** Whether this process has made no copy except that of the running attempt. */
   #isFirstAttempt: boolean;
@@ -80,7 +80,7 @@ export class Submission {
       const error = body instanceof ApiError ? body : new ApiError(body.error);
       const isRefusal = "status" in body && body.status === "refused" && !freshnessError;
       this.#lastError = body === error ? error : (freshnessError ?? error);
-      this.retryAfterMs = Number(error.details.retry_after_ms ?? 0);
+      this.retryAfterMs = Number(error.details.retry_after_ms ?? Infinity);
       if (isRefusal) this.#options.onRefusal?.(error);
       if (error.code === "history_unavailable") this.#recordPrunedNode(transport, node, error);
       const coversAllCopies = (isRefusal && isSingleCopy) || INVALID_BYTES_CODES.includes(error.code);
@@ -119,6 +119,7 @@ export class Submission {
   recordError(error: MeterchainError): void {
     this.#endAttempt();
     this.#mayBeAdmitted = true;
+    this.retryAfterMs = Infinity;
     this.#lastError = error;
   }
 

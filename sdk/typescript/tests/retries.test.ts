@@ -1,7 +1,7 @@
 /** Refusals from protocol version 5 on, which are reported at once because a retry reuses the idempotency key. */
 
 import { type ClientOptions, createAddKeyAction, decodeTransaction, SecretKey } from "@meterchain/client";
-import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { afterEach, beforeEach, expect, onTestFinished, test, vi } from "vitest";
 
 import {
   connectPlayer,
@@ -35,6 +35,19 @@ function createNode() {
     node.onSubmission = () => (node.result = EXECUTED);
   };
   return { node, acceptSubmissions };
+}
+
+/** Returns a wallet whose prompt signs, or fails with `error`, after a second. */
+function createSlowSigner(error?: Error) {
+  const keys = PLAYER.keys.map((key) => ({
+    publicKey: key.publicKey,
+    signMessage: async (message: Uint8Array) => {
+      await new Promise((resolve) => setTimeout(resolve, 1_000));
+      if (error) throw error;
+      return key.signMessage(message);
+    },
+  }));
+  return { ...PLAYER, keys };
 }
 
 async function connectTab(node: ScriptedNode, options: ClientOptions = {}) {
@@ -132,6 +145,55 @@ test.each(["sendAction", "signAction"] as const)(
   },
 );
 
+test.each(["sendAction", "signAction"] as const)(
+  "a retry that is being signed stops a concurrent %s",
+  async (method) => {
+    const { node, acceptSubmissions } = createNode();
+    const { client, heal } = await connectPlayer([node]);
+    await getOutcome(client.sendAction(PLAYER, heal));
+    acceptSubmissions();
+    const retry = client.signAction(createSlowSigner(), heal);
+    await vi.advanceTimersByTimeAsync(100);
+    const outcome = await getOutcome(client[method](PLAYER, heal));
+    expect(outcome).toMatchObject({ code: "transaction_pending", transaction: await getOutcome(retry) });
+  },
+);
+
+test("of two simultaneous signed retries, the second reports the first as pending", async () => {
+  const { client, heal } = await connectPlayer([createNode().node]);
+  await getOutcome(client.sendAction(PLAYER, heal));
+  const retries = [client.signAction(PLAYER, heal), client.signAction(PLAYER, heal)];
+  const [first, second] = await Promise.allSettled(retries);
+  const transaction: unknown = first?.status === "fulfilled" && first.value;
+  expect(second).toMatchObject({ reason: { code: "transaction_pending", transaction } });
+});
+
+test.each(["sendAction", "signAction"] as const)(
+  "a concurrent call takes the key after the wallet declines a retry by %s",
+  async (method) => {
+    const { node, acceptSubmissions } = createNode();
+    const { client, heal } = await connectPlayer([node]);
+    await getOutcome(client.sendAction(PLAYER, heal));
+    acceptSubmissions();
+    const error = new Error("declined");
+    const retry = client[method](createSlowSigner(error), heal).catch((error: unknown) => error);
+    await vi.advanceTimersByTimeAsync(100);
+    expect(await getOutcome(client.sendAction(PLAYER, heal))).toEqual(EXECUTED.receipt);
+    expect([await getOutcome(retry), countIdentities(node)]).toEqual([error, 1]);
+  },
+);
+
+test.each([
+  ["fails while IndexedDB does not answer", () => ({}), { code: "storage_failed" }],
+  ["works in a page without IndexedDB", undefined, { id: expect.any(String) as string }],
+])("signAction, which must not miss a stored refusal, %s", async (_, open, expectedOutcome) => {
+  vi.stubGlobal("document", {});
+  vi.stubGlobal("indexedDB", { open });
+  onTestFinished(() => void vi.unstubAllGlobals());
+  const { client, heal } = await connectPlayer([createNode().node]);
+  expect(await getOutcome(client.signAction(PLAYER, heal))).toMatchObject(expectedOutcome);
+});
+
 test("of two concurrent calls, only one is the retry", async () => {
   const { node, acceptSubmissions } = createNode();
   const { sendAction } = await connectTab(node);
@@ -203,17 +265,26 @@ test("a refusal of the expiry is not reported before that, because a retry would
   expect(await getOutcome((await connectTab(node)).sendAction())).toMatchObject({ code: "unknown_outcome" });
 });
 
-test("an overloaded node gets the pause that it asks for, and then twice that", async () => {
-  const node = new ScriptedNode({ protocolVersion: 5 });
-  const error = { code: "mempool_full", message: "", retryable: true, details: { retry_after_ms: 1_500 } };
-  const times: number[] = [];
-  node.onSubmission = () => {
-    node.result = times.push(performance.now()) < 5 ? { status: "refused", error } : EXECUTED;
-  };
-  expect(await getOutcome((await connectTab(node)).sendAction())).toEqual(EXECUTED.receipt);
-  for (const [index, minDelayMs] of [1_500, 3_000, 5_000, 5_000].entries()) {
-    const delayMs = Number(times[index + 1]) - Number(times[index]);
-    expect(delayMs).toBeGreaterThanOrEqual(minDelayMs);
-    expect(delayMs).toBeLessThan(1.6 * minDelayMs);
-  }
-});
+test.each([
+  { random: 0, downCount: 0, expectedDelaysMs: [1_500, 3_000, 3_333, 3_333] },
+  { random: 1, downCount: 0, expectedDelaysMs: [2_250, 4_500, 5_000, 5_000] },
+  { random: 0, downCount: 1, expectedDelaysMs: [1_500, 3_000, 3_333, 3_333] },
+])(
+  "the pause that an overloaded node asks for doubles up to 5 s (jitter $random, $downCount unreachable)",
+  async ({ random, downCount, expectedDelaysMs }) => {
+    const node = new ScriptedNode({ protocolVersion: 5 });
+    const error = { code: "mempool_full", message: "", retryable: true, details: { retry_after_ms: 1_500 } };
+    const times: number[] = [];
+    node.onSubmission = () => {
+      node.result = times.push(performance.now()) < 5 ? { status: "refused", error } : EXECUTED;
+    };
+    const downNodes = Array.from({ length: downCount }, () => new ScriptedNode({ isDown: true }));
+    const { client, heal } = await connectPlayer([node, ...downNodes]);
+    const mock = vi.spyOn(Math, "random").mockReturnValue(random);
+    onTestFinished(() => mock.mockRestore());
+    expect(await getOutcome(client.sendAction(PLAYER, heal))).toEqual(EXECUTED.receipt);
+    expect(times.slice(1).map((time, index) => Math.floor(time - Number(times[index])))).toEqual(
+      expectedDelaysMs,
+    );
+  },
+);

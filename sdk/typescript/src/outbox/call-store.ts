@@ -5,7 +5,7 @@ import { hex } from "@scure/base";
 
 import type { ApiError } from "../errors.js";
 import type { SignedTransaction } from "../models.js";
-import { type Entries, type EntryStore, ObjectStore } from "../storage/entry-store.js";
+import { type Entries, type EntryStore, ObjectStore, StorageError } from "../storage/entry-store.js";
 import { IndexedStore } from "../storage/indexed-store.js";
 import { findLocalStorage, readLegacyRecords } from "../storage/legacy-storage.js";
 import { raceTimeout, sleep } from "../timers.js";
@@ -76,6 +76,14 @@ export class CallStore {
   async listCalls(intent?: Intent): Promise<StoredCall[]> {
     await this.#importLegacyCalls();
     return this.#selectCalls(await this.#store.readEntries(), intent && hashIntent(intent));
+  }
+
+  /** Like {@link listCalls}, but a page that has never had a storage has no calls. */
+  listCallsIfStored(intent: Intent): Promise<StoredCall[]> {
+    return this.listCalls(intent).catch((error: unknown) => {
+      if (error instanceof StorageError && error.isDenied && this.#endedCallIds.size === 0) return [];
+      throw error;
+    });
   }
 
   /** Returns the calls that have a transaction, the running ones of this client included, and the replacements. */

@@ -38,6 +38,13 @@ interface RunningCall {
   chainId: string;
   /** That of the stored transaction. */
   submission?: Submission;
+  retry?: Retry | undefined;
+}
+
+/** The exclusive right to sign a copy of a refused transaction. */
+interface Retry {
+  original: SignedTransaction;
+  releaseLock: () => void;
 }
 
 export class Outbox {
@@ -45,7 +52,9 @@ export class Outbox {
   readonly #calls: CallStore;
   readonly #collector: Collector;
   readonly #watchers = new Set<Watcher>();
-  /** The refused transactions whose key a call or a submission of this client has taken. */
+  /** The refused transactions of which a call may sign a copy, by id. Another call waits to see whether it does. */
+  readonly #retryLocks = new Map<string, Promise<void>>();
+  /** The refused transactions of which this client has submitted a copy, so that an identical call is no retry. */
   readonly #retriedIds = new Set<string>();
   /** The signed copies of refused transactions, by id, which the application has not submitted and may have discarded. */
   readonly #unsubmittedRetries = new Map<string, SignedTransaction>();
@@ -66,7 +75,6 @@ export class Outbox {
     sendCall: (context: CallContext) => Promise<T>,
   ): Promise<T> {
     const call: RunningCall = { callId: this.#calls.createCallId(intent), chainId: "" };
-    let refusedTransaction: SignedTransaction | undefined;
     try {
       const identicalCalls = await this.#calls.registerCall(call.callId);
       const chainId = (call.chainId = await getChainId());
@@ -74,10 +82,10 @@ export class Outbox {
       for (const storedCall of storedCalls)
         if (!storedCall.refusal && !(await this.#collectCall(storedCall)))
           throw new PendingTransactionError(this.#collector.createCopy(storedCall));
-      refusedTransaction = await this.#takeRefusal(storedCalls);
+      call.retry = await this.#takeRefusal(storedCalls);
       return await sendCall({
         chainId,
-        refusedTransaction,
+        refusedTransaction: call.retry?.original,
         submitTransaction: (transaction, options) => this.#storeAndSubmit(call, transaction, options),
       }).catch(async (error: unknown) => {
         if (call.submission || error instanceof PendingTransactionError) throw error;
@@ -86,7 +94,8 @@ export class Outbox {
         throw duplicate ? new PendingTransactionError(markAsFound(duplicate)) : error;
       });
     } finally {
-      if (refusedTransaction) this.#retriedIds.delete(refusedTransaction.id);
+      if (call.retry) this.#retriedIds.delete(call.retry.original.id);
+      call.retry?.releaseLock();
       await this.#endCall(call);
     }
   }
@@ -98,35 +107,30 @@ export class Outbox {
     signCopy: (original: SignedTransaction | undefined) => Promise<SignedTransaction>,
   ): Promise<SignedTransaction> {
     // Without a storage, no refusal is reported before the expiry.
-    const calls = (await this.#calls.listCalls(intent).catch(ignoreStorageError)) ?? [];
-    const original = await this.#takeRefusal(
-      calls.filter(({ transaction }) => transaction.chainId === chainId),
-    );
+    const calls = await this.#calls.listCallsIfStored(intent);
+    const retry = await this.#takeRefusal(calls.filter(({ transaction }) => transaction.chainId === chainId));
     try {
-      const signed = await signCopy(original);
-      if (original) this.#unsubmittedRetries.set(original.id, signed);
+      const signed = await signCopy(retry?.original);
+      if (retry) this.#unsubmittedRetries.set(retry.original.id, signed);
       return signed;
     } finally {
-      if (original) this.#retriedIds.delete(original.id);
+      retry?.releaseLock();
     }
   }
 
   /** Throws if every refused transaction has a signed retry that was not submitted, since a new key could pay twice. */
-  async #takeRefusal(calls: StoredCall[]): Promise<SignedTransaction | undefined> {
-    for (const call of calls) {
+  async #takeRefusal(calls: StoredCall[]): Promise<Retry | undefined> {
+    for (const call of calls.filter(({ refusal }) => refusal)) {
       const { id } = call.transaction;
-      if (!call.refusal || this.#retriedIds.has(id)) continue;
-      if (this.#unsubmittedRetries.has(id)) {
-        await this.#collectCall(call);
-        continue;
-      }
-      this.#retriedIds.add(id);
+      const releaseLock = await this.#acquireRetryLock(id);
       let isTaken = false;
       try {
-        isTaken = !(await this.#collectCall(call));
-        if (isTaken) return call.transaction;
+        if (this.#retriedIds.has(id) || (await this.#collectCall(call))) continue;
+        // The application may have submitted its signed retry during that request.
+        isTaken = !this.#unsubmittedRetries.has(id) && !this.#retriedIds.has(id);
+        if (isTaken) return { original: call.transaction, releaseLock };
       } finally {
-        if (!isTaken) this.#retriedIds.delete(id);
+        if (!isTaken) releaseLock();
       }
     }
     for (const { transaction } of calls) {
@@ -134,6 +138,19 @@ export class Outbox {
       if (signedRetry) throw new PendingTransactionError(signedRetry);
     }
     return undefined;
+  }
+
+  /** Returns the function that releases the lock, which may be called repeatedly. */
+  async #acquireRetryLock(id: string): Promise<() => void> {
+    const previousLock = this.#retryLocks.get(id);
+    let releaseLock!: () => void;
+    const lock = new Promise<void>((resolve) => (releaseLock = resolve));
+    this.#retryLocks.set(id, lock);
+    await previousLock;
+    return () => {
+      if (this.#retryLocks.get(id) === lock) this.#retryLocks.delete(id);
+      releaseLock();
+    };
   }
 
   /** Removes `call` if it is decided, and returns whether it is. Throws if it was executed, because the caller may not know that. */
@@ -171,6 +188,8 @@ export class Outbox {
       throw "outcome" in outcome ? new ExecutionError(outcome, true) : outcome;
     }
     call.submission = submission;
+    if (call.retry) this.#retriedIds.add(call.retry.original.id);
+    call.retry?.releaseLock();
     for (const watcher of this.#watchers)
       watcher.addCall({ callId, timeMs: Date.now(), transaction: stored });
     if (replacedId !== undefined && replacedId !== transaction.id) this.#reportOutcome(replacedId, undefined);

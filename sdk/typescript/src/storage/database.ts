@@ -47,9 +47,9 @@ export function runTransaction(
   return new Promise<void>((resolve, reject) => {
     let isCommitting = false;
     let activeTransaction: IDBTransaction | undefined;
-    const failTransaction = (reason: string, cause?: unknown) => {
+    const failTransaction = (reason: string, cause?: unknown, isDenied = false) => {
       const message = `the IndexedDB database ${databaseName} ${reason}`;
-      reject(new StorageError(message, { cause, mayBeWritten: isCommitting }));
+      reject(new StorageError(message, { cause, mayBeWritten: isCommitting, isDenied }));
     };
     cancelTimer = startTimer(() => {
       failTransaction(`has not answered for ${timeoutMs} ms`);
@@ -78,6 +78,7 @@ export function runTransaction(
         failTransaction(
           `cannot be used; the browser may deny IndexedDB to this page: ${String(cause)}`,
           cause,
+          true,
         );
       });
   }).finally(() => {

@@ -21,13 +21,20 @@ export interface EntryStore {
 export class StorageError extends MeterchainError {
   /** Whether the failed write may have taken effect. */
   readonly mayBeWritten: boolean;
+  /** Whether the storage could not be opened, as in a page that has none. */
+  readonly isDenied: boolean;
 
   constructor(
     message: string,
-    { cause, mayBeWritten = false }: ErrorOptions & { mayBeWritten?: boolean } = {},
+    {
+      cause,
+      mayBeWritten = false,
+      isDenied = false,
+    }: ErrorOptions & { mayBeWritten?: boolean; isDenied?: boolean } = {},
   ) {
     super("storage_failed", message, { cause });
     this.mayBeWritten = mayBeWritten;
+    this.isDenied = isDenied;
   }
 }
 
