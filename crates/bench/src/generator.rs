@@ -31,8 +31,10 @@ pub(crate) struct ScheduledTransaction {
     pub transaction: SignedTransaction,
     pub due_time: Duration,
     pub group: Option<Name>,
-    /// The latest answer, if it is a refusal and no node can hold a copy.
+    /// The code of the latest refusal.
     pub refusal_code: Option<String>,
+    /// The copies that were sent and not refused.
+    pub open_copy_count: u32,
 }
 
 /// The expiry slots and salts of one run.
@@ -247,6 +249,7 @@ impl Generator {
             due_time,
             group: template.group,
             refusal_code: None,
+            open_copy_count: 0,
         })
     }
 

@@ -6,6 +6,9 @@ mod devnet_signer;
 mod feeds;
 mod flood;
 mod generator;
+mod liveness;
+#[cfg(test)]
+mod mock_node;
 mod pacing;
 mod players;
 mod recorder;

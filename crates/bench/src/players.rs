@@ -1,6 +1,7 @@
 //! The players' WebSockets. Each stays with one node until that fails, as a game's client does.
 
 use std::collections::{BTreeMap, HashMap};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use crate::feeds::{FeedRecorder, FeedReport};
+use crate::liveness::Liveness;
 use crate::targets::{Rotation, Targets};
 
 /// The most subscriptions that a node accepts on one connection.
@@ -45,6 +47,8 @@ type Reply = oneshot::Sender<TransactionResult<ReceiptSummary>>;
 enum NodeMessage {
     Result(Box<TransactionResult<ReceiptSummary>>),
     Status {
+        age_ms: u64,
+        is_connected: bool,
         subscriptions: Vec<SubscriptionPosition>,
     },
     Subscribed(SubscriptionPosition),
@@ -160,27 +164,31 @@ impl Connection {
     async fn run(mut self, opening: impl Send) {
         let (shared, mut opening) = (self.shared.clone(), Some(opening));
         let (mut delay, mut incarnation) = (Duration::ZERO, 0);
+        let (mut previous_target, mut failure_count) = (None, 0);
         loop {
             // Without the growing pause, the handshakes keep a node overloaded that has closed its sockets.
             tokio::time::sleep(delay.mul_f64(rand::random_range(0.5..1.5))).await;
             delay = (2 * delay).clamp(RECONNECT_DELAY, MAX_RECONNECT_DELAY);
-            let target = shared.targets.wait_for_healthy(&shared.rotation).await;
+            let target = (shared
+                .targets
+                .wait_for_other(&shared.rotation, previous_target))
+            .await;
+            previous_target = Some(target);
             let new_incarnation = shared.targets.branches.get_incarnation();
             if std::mem::replace(&mut incarnation, new_incarnation) != new_incarnation {
                 self.seen_height = 0;
                 (self.feeds.iter_mut()).for_each(|(_, next_height)| *next_height = None);
             }
             let query = format!("min_height={}", self.seen_height);
+            let handshake_start = Instant::now();
             let Ok(socket) = target.open_socket(&query).await else {
                 continue;
             };
             drop(opening.take());
             let opened_at = Instant::now();
-            tokio::select! {
-                biased;
-                _ = self.exchange_messages(socket) => {}
-                () = shared.targets.wait_for_failure(target) => {}
-            }
+            let mut liveness = Liveness::new(failure_count, opened_at - handshake_start, opened_at);
+            _ = self.exchange_messages(socket, &mut liveness).await;
+            failure_count = liveness.failure_count + 1;
             self.pending.clear();
             if opened_at.elapsed() >= MIN_STABLE_DURATION {
                 delay = Duration::ZERO;
@@ -189,7 +197,11 @@ impl Connection {
     }
 
     /// Returns when the connection should be replaced.
-    async fn exchange_messages(&mut self, mut socket: Socket) -> Result<(), ClientError> {
+    async fn exchange_messages(
+        &mut self,
+        mut socket: Socket,
+        liveness: &mut Liveness,
+    ) -> Result<(), ClientError> {
         for (subscription, (topic, from_height)) in (0..).zip(&self.feeds) {
             let request = SubscribeRequest {
                 subscription,
@@ -201,15 +213,25 @@ impl Connection {
             (socket.send_message(&ClientMessage::Subscribe(Box::new(request)))).await?;
         }
         let mut resend_time = None;
+        let mut probe_timer = pin!(tokio::time::sleep_until(liveness.get_deadline().into()));
         loop {
+            if probe_timer.deadline() != liveness.get_deadline().into() {
+                probe_timer.as_mut().reset(liveness.get_deadline().into());
+            }
             let resend_timer = OptionFuture::from(resend_time.map(tokio::time::sleep_until));
             tokio::select! {
-                message = socket.receive_message() => if !self.handle_message(message?) {
+                biased;
+                message = socket.receive_message() => if !self.handle_message(message?, liveness) {
                     return Ok(());
+                },
+                () = &mut probe_timer => match liveness.start_probe(Instant::now()) {
+                    true => socket.send_message(&ClientMessage::GetStatus {}).await?,
+                    false => return Ok(()),
                 },
                 Some((transaction, reply)) = self.submissions.recv() => {
                     self.pending.insert(transaction.id(), (Instant::now(), reply));
                     socket.submit_transaction(&transaction).await?;
+                    liveness.record_request(Instant::now());
                     resend_time = resend_time.or_else(|| self.find_resend_time());
                 }
                 Some(()) = resend_timer => {
@@ -228,7 +250,8 @@ impl Connection {
     }
 
     /// Returns whether the node still serves this connection.
-    fn handle_message(&mut self, message: NodeMessage) -> bool {
+    fn handle_message(&mut self, message: NodeMessage, liveness: &mut Liveness) -> bool {
+        let now = Instant::now();
         match message {
             NodeMessage::Result(result) => {
                 if let Some(receipt) = &result.receipt {
@@ -237,13 +260,20 @@ impl Connection {
                 let is_ready =
                     (result.error.as_ref()).is_none_or(|error| error.code != "not_ready");
                 let pending = result.id.and_then(|id| self.pending.remove(&id));
+                liveness.record_message(result.receipt.is_some(), !self.pending.is_empty(), now);
                 if let Some((_, reply)) = pending.filter(|_| is_ready) {
                     drop(reply.send(*result));
                 }
                 return is_ready;
             }
-            NodeMessage::Status { subscriptions } => {
+            NodeMessage::Status {
+                age_ms,
+                is_connected,
+                subscriptions,
+            } => {
                 (subscriptions.into_iter()).for_each(|position| _ = self.advance_feed(position));
+                let (age, is_waiting) = (Duration::from_millis(age_ms), !self.pending.is_empty());
+                return liveness.record_status(age, is_connected, is_waiting, now);
             }
             NodeMessage::Subscribed(position) => _ = self.advance_feed(position),
             NodeMessage::Block {
@@ -251,6 +281,7 @@ impl Connection {
                 block: FeedBlock { height },
             } => {
                 self.record_height(height);
+                liveness.record_message(true, !self.pending.is_empty(), now);
                 let is_new = self.advance_feed(SubscriptionPosition {
                     subscription,
                     next_height: height + 1,
@@ -284,31 +315,19 @@ impl Connection {
 mod tests {
     use axum::Router;
     use axum::http::StatusCode;
-    use axum::routing::get;
-    use meterchain_client::{NodeClient, Protocol};
-    use meterchain_types::Hash;
-    use serde_json::json;
+    use meterchain_client::Protocol;
 
     use super::*;
+    use crate::mock_node::start_mock_node;
 
     #[tokio::test]
     async fn pause_grows_after_each_failed_handshake() {
-        let status = json!({
-            "ready": true, "final_height": 1, "final_slot": 1, "final_block_id": Hash::ZERO,
-            "state_root": Hash::ZERO, "pending_count": 0, "pending_bill_us": "0", "version": "",
-            "stale": false, "age_ms": 0, "chain_id": Hash::ZERO, "first_height": 0, "max_protocol_version": 4,
-            "has_diverged": false,
-        });
         let (sender, mut handshakes) = mpsc::unbounded_channel();
-        let router = Router::new()
-            .route("/v1/status", get(status.to_string()))
-            .fallback(async move || {
-                sender.send(()).unwrap();
-                StatusCode::SERVICE_UNAVAILABLE
-            });
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let node = NodeClient::new(&listener.local_addr().unwrap().to_string()).unwrap();
-        tokio::spawn(axum::serve(listener, router).into_future());
+        let router = Router::new().fallback(async move || {
+            sender.send(()).unwrap();
+            StatusCode::SERVICE_UNAVAILABLE
+        });
+        let node = start_mock_node(router).await;
         let (targets, _probes) = Targets::start(&[node], &[], Protocol::Http1);
         let config = PlayerConfig {
             connection_count: 1,

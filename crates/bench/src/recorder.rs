@@ -78,8 +78,8 @@ impl Recorder {
     /// Records a transaction that has expired, or for which the run has stopped waiting.
     pub fn record_undecided(&mut self, scheduled: &ScheduledTransaction) {
         match &scheduled.refusal_code {
-            Some(code) => self.record_refused(code, 1),
-            None => self.counts.lost_count += 1,
+            Some(code) if scheduled.open_copy_count == 0 => self.record_refused(code, 1),
+            _ => self.counts.lost_count += 1,
         }
     }
 

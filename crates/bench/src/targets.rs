@@ -31,8 +31,6 @@ pub(crate) struct Target {
     connections: Mutex<Vec<Arc<NodeClient>>>,
     /// Whether it takes new requests and sockets.
     is_healthy: watch::Sender<bool>,
-    /// Whether it answers and finalizes blocks. A node that is only a few blocks behind keeps its sockets.
-    is_alive: watch::Sender<bool>,
     was_probed: AtomicBool,
 }
 
@@ -84,11 +82,17 @@ pub(crate) struct Targets {
 pub(crate) struct Rotation(AtomicUsize);
 
 impl Rotation {
-    fn find_healthy<'a>(&self, targets: &'a [Target]) -> Option<&'a Target> {
+    fn find_healthy<'a>(
+        &self,
+        targets: &'a [Target],
+        excluded: Option<&Target>,
+    ) -> Option<&'a Target> {
         let candidates = (0..targets.len())
             .map(|_| &targets[self.0.fetch_add(1, Ordering::Relaxed) % targets.len()]);
         // Concurrent callers advance the rotation too, so it can skip a target.
-        candidates.chain(targets).find(|target| target.is_healthy())
+        candidates.chain(targets).find(|target| {
+            target.is_healthy() && excluded.is_none_or(|other| !std::ptr::eq(*target, other))
+        })
     }
 }
 
@@ -104,7 +108,6 @@ impl Targets {
             protocol,
             connections: Mutex::default(),
             is_healthy: watch::Sender::new(false),
-            is_alive: watch::Sender::new(false),
             was_probed: AtomicBool::new(false),
         };
         let targets = Arc::new(Self {
@@ -121,13 +124,17 @@ impl Targets {
     }
 
     pub fn find_healthy(&self, rotation: &Rotation) -> Option<&Target> {
+        self.find_other(rotation, None)
+    }
+
+    fn find_other(&self, rotation: &Rotation, excluded: Option<&Target>) -> Option<&Target> {
         let (preferred, fallback) = self.targets.split_at(self.preferred_count);
         // A distant fallback must not win merely because its first probe was answered sooner.
         let may_fall_back = preferred
             .iter()
             .all(|target| target.was_probed.load(Ordering::Relaxed));
-        (rotation.find_healthy(preferred))
-            .or_else(|| may_fall_back.then(|| rotation.find_healthy(fallback))?)
+        (rotation.find_healthy(preferred, excluded))
+            .or_else(|| may_fall_back.then(|| rotation.find_healthy(fallback, excluded))?)
     }
 
     pub async fn wait_for_healthy(&self, rotation: &Rotation) -> &Target {
@@ -140,23 +147,26 @@ impl Targets {
         }
     }
 
+    /// Returns `previous` only if no other node is healthy.
+    pub async fn wait_for_other(&self, rotation: &Rotation, previous: Option<&Target>) -> &Target {
+        match self.find_other(rotation, previous) {
+            Some(target) => target,
+            None => self.wait_for_healthy(rotation).await,
+        }
+    }
+
     /// Returns once `target` is unhealthy and another node is healthy.
     pub async fn wait_for_failover(&self, target: &Target) {
-        self.wait_for_replacement(&target.is_healthy).await;
-    }
-
-    /// Returns once `target` has failed or stalled, and another node is healthy.
-    pub async fn wait_for_failure(&self, target: &Target) {
-        self.wait_for_replacement(&target.is_alive).await;
-    }
-
-    async fn wait_for_replacement(&self, is_usable: &watch::Sender<bool>) {
         loop {
-            (is_usable.subscribe().wait_for(|is_usable| !is_usable).await)
+            (target
+                .is_healthy
+                .subscribe()
+                .wait_for(|is_healthy| !is_healthy)
+                .await)
                 .map(drop)
                 .expect("the target owns the sender");
             self.wait_for_healthy(&Rotation::default()).await;
-            if !*is_usable.borrow() {
+            if !target.is_healthy() {
                 return;
             }
         }
@@ -183,8 +193,6 @@ impl Targets {
                 }
                 progressed_at.elapsed() < STALL_TIMEOUT
             });
-            (target.is_alive)
-                .send_if_modified(|value| std::mem::replace(value, is_alive) != is_alive);
             let is_healthy = is_alive && status.is_ok_and(|status| status.ready);
             let has_changed = target.set_healthy(is_healthy);
             if !target.was_probed.swap(true, Ordering::Relaxed) || has_changed && is_healthy {

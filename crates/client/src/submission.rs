@@ -109,7 +109,7 @@ impl Client {
             .map(|signed| Submission::new(signed, self.nodes().len()))
             .collect();
         let (mut index, mut has_response) = (self.get_selected_index(), false);
-        let (mut backoff, mut round_errors) = (Backoff::default(), Vec::new());
+        let (mut backoff, mut round_errors) = (Backoff::new(deadline.into_std()), Vec::new());
         loop {
             let mut undecided: Vec<_> = (submissions.iter_mut())
                 .filter(|submission| !submission.is_decided)
