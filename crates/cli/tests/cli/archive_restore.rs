@@ -59,12 +59,16 @@ fn get_pack_path(devnet: &TestDevnet, height: u64) -> PathBuf {
 
 /// Starts a node, and returns its height once its API answers.
 pub fn start_node(devnet: &TestDevnet, name: &str) -> u64 {
+    start_node_in_incarnation(devnet, name, 0)
+}
+
+/// Also waits until the node has learned of the recovery `incarnation`, for which it restarts.
+fn start_node_in_incarnation(devnet: &TestDevnet, name: &str, incarnation: u64) -> u64 {
     devnet.run_verb(&format!("start {name}"));
-    // A node that learns of a recovery restarts, so a second request could find no listener.
     let mut status = None;
     wait_until("the node's API answers", || {
         status = get_json(&devnet.get_url(name), "/v1/status").ok();
-        status.is_some()
+        (status.as_ref()).is_some_and(|status| status["incarnation"].as_u64() >= Some(incarnation))
     });
     status.unwrap()["final_height"].as_u64().unwrap()
 }
@@ -127,7 +131,7 @@ fn import_after_an_outage(devnet: TestDevnet, height: u64) {
     restore_producer_from_snapshot(&devnet, ARCHIVED_HEIGHT);
     let [present, absent] = ["archive", "unmounted"].map(|name| devnet.get_path(name));
     std::fs::rename(&present, &absent).unwrap();
-    assert_eq!(start_node(&devnet, "f0"), height);
+    assert_eq!(start_node_in_incarnation(&devnet, "f0", 1), height);
     std::fs::rename(&absent, &present).unwrap();
     devnet.wait_for_height("f0", ARCHIVED_HEIGHT + 1);
     let log = devnet.read_file("net/nodes/f0/node.log");
@@ -207,7 +211,7 @@ fn skip_missing_packs(first_height: u64, pack_heights: &[u64], reachable_height:
     for &height in pack_heights {
         std::fs::remove_file(get_pack_path(&devnet, height)).unwrap();
     }
-    start_node(&devnet, "f0");
+    start_node_in_incarnation(&devnet, "f0", 1);
     wait_until("the writer names the remedy", || {
         assert_eq!(devnet.get_height("f0"), reachable_height);
         (devnet.read_file("net/nodes/f0/node.log"))
