@@ -12,4 +12,17 @@ in all. At 2 Mbit/s, six runs cancelled none.
 
 Neither followed from the outcome of the draw that it cancelled.
 
+**Tried.** Each row sums seeds 1 to 8 of the test, with 128 flips. Neither change was kept.
+
+| Change | Cancelled losses; wins | Seeds that fail |
+|---|---|---|
+| None | 14; 12 | 6 |
+| A: a leader's silence counts only after a quorum has been reachable for a slot | 5; 11 | 5 |
+| B: a leader executes only after a quorum has answered its announcement, and voters that will skip it do not answer | 7; 3 | 4 |
+| Both | 2; 2 | 3 |
+
+B delays every block by a round trip, and A every failover that follows a pause. Both leave the cause: datagrams enter the uplink unpaced, so that its statuses wait
+for up to 7 s. [The guarantee](../../../docs/reference/guarantees.md#what-a-draw-withstands) assumes at most 0.3 s, and no timeout can tell such a queue from a failure.
+A deferred draw does not depend on it.
+
 **Test.** `known_issue_large_receipt_for_a_distant_producer_cancels_no_draw_at_1_mbit`.
