@@ -51,7 +51,7 @@ pub async fn wait_for_range_end(
     let deadline = Instant::now() + FINALITY_TIMEOUT;
     loop {
         let status = network.select_node().await?;
-        if end_slot.map_or(status.ready, |slot| slot <= status.final_slot + 1) {
+        if end_slot.map_or(!status.stale, |slot| slot <= status.final_slot + 1) {
             return Ok(status);
         }
         let current_slot = network.client.get_current_slot();

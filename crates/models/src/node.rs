@@ -11,7 +11,7 @@ use crate::schema;
 /// The response of `GET /v1/status`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
-    /// Whether the node has caught up and is not stale.
+    /// Whether the node is not stale and, if it keeps every block, has fetched those that a snapshot skipped.
     pub ready: bool,
     /// Whether the node's latest final block may be far behind the chain's, or the chain has halted.
     pub stale: bool,

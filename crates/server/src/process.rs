@@ -224,7 +224,7 @@ async fn serve_node(
             history: history.clone(),
             api: api.clone(),
         };
-        backfiller.start_thread()?;
+        backfiller.start_thread(!config.relay.seeds.is_empty())?;
     }
     archive::start_threads(&config, &history, &node.snapshots, &api, anchor)?;
     let api_listener = TcpListener::bind(config.api_address)

@@ -67,5 +67,7 @@ The audit with 4 producers passed, with 13 snapshots on its producers and standb
 - A producer that writes to an archive still replays, from the archive's latest snapshot if it is empty.
 - `storage.archive = true` promised that a node never skips blocks that no peer has. The first version broke that, and its test showed it. Such a producer takes a
   snapshot only after a peer has supplied its next block.
-- Blocks that only one node has stay at risk until a backfill has copied them, whereas a producer used to have them before it was ready.
+- The first version was ready before its backfill, so emptying nodes one by one could destroy the last copy of old blocks. Readiness now waits for the backfill, and voting does not.
+  Requiring `first_height` 0 without exception was rejected: a chain resumed from a snapshot would never be ready. A peer that has the only copy and is unreachable
+  from a node that follows the chain is therefore not waited for, as in 0.4.0.
 - The simulation takes snapshots, but runs no backfill, which needs a thread.

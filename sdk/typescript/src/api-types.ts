@@ -652,7 +652,7 @@ export interface components {
        */
       protocol_version?: number;
       reachable_peers?: components["schemas"]["ReachablePeers"] | null;
-      /** @description Whether the node has caught up and is not stale. */
+      /** @description Whether the node is not stale and, if it keeps every block, has fetched those that a snapshot skipped. */
       ready: boolean;
       /** @description The producers whose next turns this node will skip. Only a voting producer knows them. */
       skipped_producers: components["schemas"]["SkippedProducer"][] | null;

@@ -22,11 +22,11 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Warns and returns true if the final block of `status` may be far behind the chain's.
 pub fn warn_if_stale(status: &NodeStatus) -> bool {
-    if !status.ready {
+    if status.stale {
         let height = status.final_height;
         tracing::warn!("no node is ready, so the result is stale, from height {height}");
     }
-    !status.ready
+    status.stale
 }
 
 /// A snapshot whose subtrees match its header. The header itself is not verified.

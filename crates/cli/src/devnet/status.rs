@@ -24,7 +24,12 @@ pub fn print_nodes(output: Output, devnet: &Devnet, reports: &[NodeReport]) -> a
 fn format_row(report: &NodeReport) -> [String; 7] {
     let (state, height, state_root) = match &report.status {
         Some(status) => (
-            if status.ready { "ready" } else { "catching up" }.to_owned(),
+            match (status.ready, status.stale) {
+                (true, _) => "ready",
+                (false, false) => "fetching history",
+                (false, true) => "catching up",
+            }
+            .to_owned(),
             status.final_height.to_string(),
             hex::encode(&status.state_root.0[..8]),
         ),

@@ -118,7 +118,7 @@ async fn open_sides(left: &Side, right: &Side) -> anyhow::Result<(SnapshotSource
 }
 
 async fn get_ready_chain_id(node: &NodeClient) -> anyhow::Result<Option<meterchain_types::Hash>> {
-    if !node.get_status().await?.ready {
+    if node.get_status().await?.stale {
         return Ok(None);
     }
     Ok(Some(

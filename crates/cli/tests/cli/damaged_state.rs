@@ -4,7 +4,7 @@ use meterchain_archive::ArchiveConfig;
 
 use crate::archive_restore::start_node;
 use crate::lost_disks::{copy_files, restore_uneven_copy, wait_for_log};
-use crate::support::{TestDevnet, Workspace, get_json, wait_until};
+use crate::support::{TestDevnet, Workspace, get_json, is_ready, wait_until};
 
 #[test]
 fn copy_whose_state_is_ahead_of_its_blocks_catches_up() {
@@ -62,6 +62,9 @@ fn empty_producer_takes_a_snapshot_if_no_peer_has_the_first_block() {
     devnet.run_verb("start s1 s0");
     devnet.wait_for_height("s0", devnet.get_height("p0"));
     assert_eq!(devnet.get_height("s1"), 0);
+    wait_until("s0 is ready without the blocks that no peer has", || {
+        is_ready(&devnet.get_url("s0"))
+    });
 }
 
 #[test]

@@ -5,7 +5,7 @@ use serde_json::Value;
 use crate::archive_restore::start_node;
 use crate::contract::run_to_completion;
 use crate::lost_disks::wait_for_log;
-use crate::support::{TestDevnet, Workspace, get_json, wait_until};
+use crate::support::{TestDevnet, Workspace, get_json, is_ready, wait_until};
 
 fn get_first_height(devnet: &TestDevnet, node_name: &str) -> u64 {
     devnet.get_json(node_name, "/v1/blocks?limit=1")["first_height"]
@@ -180,6 +180,41 @@ fn snapshot_of_a_longer_conflicting_branch_replaces_no_final_block() {
         assert_eq!(devnet.get_height("f0"), height);
         (devnet.read_file("net/nodes/f0/node.log")).contains("saved the evidence")
     });
+}
+
+#[test]
+fn emptied_producer_follows_the_chain_but_is_ready_only_with_its_history() {
+    let workspace = Workspace::new();
+    workspace.run_json("devnet backfill --dir net --producers 1 --standbys 1 --accounts 10 --blocks 700 --transactions-per-block 2");
+    let devnet = TestDevnet::from_workspace(workspace);
+    devnet.wipe_node("s0");
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 701);
+    devnet.run_json("snapshot export --devnet net --output state.snapshot");
+    devnet.run_json("snapshot import --config net/nodes/s0/config.toml state.snapshot");
+    // A directory with the name of the first pack makes the backfill's last step fail.
+    let (url, blocking_path) = (
+        devnet.get_url("s0"),
+        devnet.get_path("net/nodes/s0/data/history/000000000000.pack"),
+    );
+    devnet.run_verb("pause p0");
+    start_node(&devnet, "s0");
+    std::fs::create_dir(&blocking_path).unwrap();
+    devnet.run_verb("resume p0");
+    let mut status = Value::Null;
+    wait_until("s0 follows the chain", || {
+        status = devnet.get_json("s0", "/v1/status");
+        status["stale"] == false
+    });
+    assert!(status["first_height"].as_u64() > Some(0), "{status}");
+    assert_eq!(
+        (status["ready"].as_bool(), is_ready(&url)),
+        (Some(false), false)
+    );
+
+    std::fs::remove_dir(&blocking_path).unwrap();
+    wait_until("s0 is ready", || is_ready(&url));
+    assert_eq!(get_first_height(&devnet, "s0"), 0);
 }
 
 #[test]

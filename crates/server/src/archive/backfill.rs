@@ -51,7 +51,12 @@ impl Download {
 }
 
 impl<E: Runtime> Backfiller<E> {
-    pub fn start_thread(self) -> io::Result<()> {
+    /// From now on the node is ready only with every block that its peers have. Without `has_seeds`, it
+    /// knows of no such peer until one supplies a block.
+    pub fn start_thread(self, has_seeds: bool) -> io::Result<()> {
+        if has_seeds {
+            self.history.set_required_height(0);
+        }
         let (mut search_time, mut search_interval) = (Instant::now(), MIN_SEARCH_INTERVAL);
         let step = move || {
             let (Some(network), true) = (self.network.get(), Instant::now() >= search_time) else {
@@ -71,12 +76,17 @@ impl<E: Runtime> Backfiller<E> {
                         "this node keeps every block, but no reachable peer has those before its first; it continues to search"
                     );
                     search_time = Instant::now() + search_interval;
-                    search_interval = (search_interval * 2).min(MAX_SEARCH_INTERVAL);
+                    // A stale node can be cut off from the peers that have them.
+                    if !self.api.is_stale() {
+                        self.history.set_required_height(heights.end);
+                        search_interval = (search_interval * 2).min(MAX_SEARCH_INTERVAL);
+                    }
                     return Ok(false);
                 }
                 heights.start = peer.first_height;
             }
             search_interval = MIN_SEARCH_INTERVAL;
+            self.history.set_required_height(0);
             if self.history.find_backfill_heights()?.is_none() {
                 info!("the history is complete");
             }

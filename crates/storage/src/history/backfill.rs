@@ -4,6 +4,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use meterchain_types::{FinalBlock, Hash, LocalFault};
 use parking_lot::Mutex;
@@ -22,6 +23,16 @@ use super::{HistoryStore, TopicSource};
 const TEMPORARY_PACK_NAME: &str = "backfill.tmp";
 
 impl HistoryStore {
+    /// Sets the height from which the node promises to have every block. By default it promises none.
+    pub fn set_required_height(&self, height: u64) {
+        self.0.required_height.store(height, Ordering::Relaxed);
+    }
+
+    /// Returns the height of [`Self::set_required_height`].
+    pub fn get_required_height(&self) -> u64 {
+        self.0.required_height.load(Ordering::Relaxed)
+    }
+
     /// Returns the heights that the next [`Self::prepend_blocks`] adds, or `None` if the history is
     /// complete or has a budget. It first joins the node's own packs from before a snapshot.
     pub fn find_backfill_heights(&self) -> std::result::Result<Option<Range<u64>>, LocalFault> {

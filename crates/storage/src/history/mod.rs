@@ -108,6 +108,8 @@ struct Shared {
     catalog: Mutex<Arc<Catalog>>,
     /// The height of the last state checkpoint that `maintain` was told of.
     checkpoint_height: AtomicU64,
+    /// See [`HistoryStore::set_required_height`].
+    required_height: AtomicU64,
     local_packs: PackCache,
     /// A height in each local pack that may be damaged, and that no archive repairs.
     unrepaired_heights: Mutex<BTreeSet<u64>>,
@@ -168,6 +170,7 @@ impl HistoryStore {
                 readers: RwLock::default(),
                 catalog: Mutex::new(Arc::new(catalog)),
                 checkpoint_height: AtomicU64::new(0),
+                required_height: AtomicU64::new(u64::MAX),
                 local_packs: PackCache::default(),
                 unrepaired_heights: Mutex::default(),
                 log_corruption: OnceLock::new(),

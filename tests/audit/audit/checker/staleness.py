@@ -54,7 +54,9 @@ def check_headers(report: Report, exchange: Exchange, height: int, head_height: 
     is_read = head_height is not None and exchange.kind != Kind.SUBMIT
     is_consistent = not is_read or height == head_height
     if exchange.kind == Kind.STATUS:
-        is_consistent &= exchange.response["ready"] != exchange.is_stale
+        status = exchange.response
+        may_lack_history = not status["ready"] and status.get("first_height", 0) > 0
+        is_consistent &= status["ready"] != exchange.is_stale or may_lack_history
     report.require(Promise.STALENESS, is_consistent, "headers and body differ: {}", exchange)
     if exchange.min_height is not None:
         lowest_height = min(height, head_height or height)

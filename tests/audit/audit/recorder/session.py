@@ -142,15 +142,8 @@ def record_session(options: RecordingOptions, inject_faults: Callable[[], object
         stop_polling.set()
         for poller in pollers:
             poller.result()
-    # The checker requires every block on each producer, also after a start from a snapshot.
-    wait_until(lambda: have_producers_all_blocks(nodes))
     logger.info("collecting the final chain")
     collect_end_state(nodes, devnet_directory, output_directory, bench_report, failures)
-
-
-def have_producers_all_blocks(nodes: Nodes) -> bool:
-    statuses = filter(None, map(nodes.fetch_status, nodes.names))
-    return all(status["first_height"] == 0 for status in statuses if status["producer_key"])
 
 
 def has_passed_slot(nodes: Nodes, slot: int) -> bool:

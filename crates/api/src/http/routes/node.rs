@@ -1,14 +1,16 @@
 //! Routes that describe the node and its chain.
 
 use axum::Json;
+use axum::http::StatusCode;
 use axum::response::Response;
 use meterchain_chain::records::read_epoch;
 use meterchain_models::{ChainInfo, ChainParameters, NodeStatus, Readiness};
 use meterchain_types::{
     MAX_LIFETIME_SLOTS, PRECISION, PROTOCOL_VERSION, SLOT_DURATION_US, WINDOW_SLOTS,
 };
+use serde_json::json;
 
-use crate::error::ApiResult;
+use crate::error::{ApiError, ApiResult};
 use crate::http::request_scope::RequestScope;
 
 /// The latest final block, its staleness and the mempool's size
@@ -18,14 +20,15 @@ pub async fn get_status(
 ) -> ApiResult<Json<NodeStatus>> {
     let (services, header) = (&context.services, &head.chain_state.header);
     let (freshness, mempool) = (head.get_freshness(), services.mempool.get_status());
+    let first_height = context.source.get_first_height()?;
     Ok(Json(NodeStatus {
-        ready: !freshness.stale,
+        ready: !freshness.stale && first_height <= services.history.get_required_height(),
         stale: freshness.stale,
         age_ms: freshness.age_ms,
         chain_id: services.chain.id(),
         incarnation: freshness.incarnation,
         protocol_version: freshness.protocol_version,
-        first_height: context.source.get_first_height()?,
+        first_height,
         final_height: header.height,
         final_slot: header.slot,
         final_block_id: header.id(),
@@ -67,10 +70,20 @@ fn describe_chain(RequestScope { context, head, .. }: &RequestScope) -> ApiResul
     })
 }
 
-/// 200 if the node has caught up, and is neither stale nor shutting down, otherwise 503
+/// 200 if the node has caught up, has the history that it keeps, and is neither stale nor shutting down, otherwise 503
 #[utoipa::path(get, path = "/health/ready", operation_id = "getReadiness", responses((status = OK, body = Readiness)))]
 pub async fn get_readiness(scope: RequestScope) -> ApiResult<Json<Readiness>> {
     scope.context.check_not_draining()?;
     scope.head.check_fresh()?;
+    let first_height = scope.context.source.get_first_height()?;
+    if first_height > scope.context.services.history.get_required_height() {
+        let message = format!(
+            "this node keeps every block, and is still fetching those below first_height {first_height}"
+        );
+        return Err(
+            ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", message)
+                .with_details(json!({ "first_height": first_height })),
+        );
+    }
     Ok(Json(Readiness { ready: true }))
 }
