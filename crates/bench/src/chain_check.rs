@@ -5,14 +5,14 @@ use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use meterchain_client::{Client, ClientError, HeaderSummary, NodeClient};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 const NODE_CONCURRENCY: usize = 128;
 /// A node that is still behind after this long is compared up to its own height.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ChainSummary {
     pub state_roots_match: bool,
     pub divergent_height: Option<u64>,
@@ -68,6 +68,31 @@ impl ChainSummary {
             self.lagging_nodes.push(url.to_owned());
         }
         self.compared_node_count += usize::from(!headers.is_empty());
+        self.compare_headers(headers);
+    }
+
+    /// Adds the summary of another generator, without its headers.
+    pub fn merge_summary(&mut self, other: Self) {
+        self.divergent_height = (self
+            .divergent_height
+            .into_iter()
+            .chain(other.divergent_height))
+        .min();
+        self.compared_node_count = self.compared_node_count.max(other.compared_node_count);
+        for (urls, other_urls) in [
+            (&mut self.lagging_nodes, other.lagging_nodes),
+            (&mut self.unreachable_nodes, other.unreachable_nodes),
+        ] {
+            urls.extend(other_urls);
+            urls.sort();
+            urls.dedup();
+        }
+        self.first_height = self.first_height.min(other.first_height);
+        self.last_height = self.last_height.max(other.last_height);
+        self.block_count = self.last_height - self.first_height;
+    }
+
+    pub fn compare_headers(&mut self, headers: impl IntoIterator<Item = HeaderSummary>) {
         for header in headers {
             if *self
                 .headers

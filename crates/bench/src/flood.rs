@@ -15,11 +15,12 @@ use meterchain_types::{
     TransactionOptions,
 };
 use parking_lot::Mutex;
-use serde::Serialize;
 use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::generator::{DEFAULT_MAX_CPU_US, RunIdentity};
+use crate::histogram::merge_fields;
 use crate::targets::{Rotation, Targets};
 use crate::workload::get_arcade_name;
 
@@ -36,6 +37,7 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
     PartialOrd,
     Ord,
     Serialize,
+    Deserialize,
     strum::Display,
     strum::EnumString,
     strum::VariantNames,
@@ -66,12 +68,16 @@ pub struct FloodConfig {
     pub overflow_recipient: Name,
 }
 
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct FloodReport {
     pub offered_count: u64,
     /// For each kind, the counts of the immediate answers: a status, an error code or `no_response`.
     pub responses: BTreeMap<FloodKind, BTreeMap<String, u64>>,
 }
+merge_fields!(FloodReport {
+    offered_count,
+    responses
+});
 
 fn create_account_action(kind: FloodKind, name: Name, key: &SecretKey) -> SystemAction {
     SystemAction::CreateAccount {

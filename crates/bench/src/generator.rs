@@ -253,6 +253,13 @@ impl Generator {
         })
     }
 
+    /// Returns the account of read `index`, or `None` if it is outside `share`.
+    pub fn select_reader(&self, share: AccountShare, index: u64) -> Option<Name> {
+        let mut rng = SmallRng::seed_from_u64(self.seed.wrapping_sub(index + 1));
+        let account_index = self.sample_account_index(&mut rng);
+        (share.contains(account_index)).then(|| self.accounts[account_index].0)
+    }
+
     fn sample_account_index(&self, rng: &mut SmallRng) -> usize {
         (rng.sample(self.account_distribution) as usize).clamp(1, self.accounts.len()) - 1
     }

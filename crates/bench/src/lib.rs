@@ -6,11 +6,16 @@ mod devnet_signer;
 mod feeds;
 mod flood;
 mod generator;
+mod histogram;
 mod liveness;
+mod measurements;
 #[cfg(test)]
 mod mock_node;
+mod node_message;
 mod pacing;
+mod player_connection;
 mod players;
+mod reads;
 mod recorder;
 mod report;
 mod resumed_branch;
@@ -22,7 +27,9 @@ mod workload;
 
 pub use flood::{FloodConfig, FloodKind};
 pub use generator::AccountShare;
+pub use measurements::Measurements;
 pub use players::PlayerConfig;
+pub use reads::ReadConfig;
 pub use report::{Percentiles, Report};
 pub use run::{BenchConfig, run_bench};
 pub use workload::Workload;

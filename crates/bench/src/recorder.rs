@@ -5,36 +5,60 @@ use std::time::Duration;
 
 use meterchain_client::{HeaderSummary, ReceiptSummary};
 use meterchain_types::{Name, Outcome};
+use serde::{Deserialize, Serialize};
 
 use crate::generator::ScheduledTransaction;
+use crate::histogram::{Histogram, Merge, merge_fields};
 use crate::report::{ActionBills, Counts, Percentiles, SampleReport, SecondReport};
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Samples {
     offered_count: u64,
-    latencies_us: Vec<u32>,
+    latencies: Histogram,
 }
+merge_fields!(Samples {
+    offered_count,
+    latencies
+});
 
 impl Samples {
     fn summarize(&self) -> SampleReport {
         SampleReport {
             offered_count: self.offered_count,
-            final_count: self.latencies_us.len() as u64,
-            latency_ms: Percentiles::compute(self.latencies_us.clone(), self.offered_count),
+            final_count: self.latencies.get_count(),
+            latency_ms: self.latencies.compute_percentiles(self.offered_count),
         }
     }
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Recorder {
     pub counts: Counts,
-    /// Indexed by the second in which a transaction was due.
-    seconds: Vec<Samples>,
+    /// By the second in which a transaction was due.
+    seconds: BTreeMap<usize, Samples>,
     groups: BTreeMap<Name, Samples>,
-    /// The bills of executed transactions by height, then by contract and action.
-    bills_us: BTreeMap<u64, BTreeMap<(Name, Name), Vec<u32>>>,
+    /// The bills of executed transactions by height, then by contract and action, until their producers are known.
+    #[serde(skip)]
+    block_bills: BTreeMap<u64, BTreeMap<(Name, Name), Histogram>>,
+    /// The bills by `contract.action`, then by producer.
+    bills: BTreeMap<String, BTreeMap<Name, Histogram>>,
     first_receipt_time: Option<Duration>,
     last_receipt_time: Duration,
+}
+
+impl Merge for Recorder {
+    fn merge_from(&mut self, other: Self) {
+        self.counts.merge_from(other.counts);
+        self.seconds.merge_from(other.seconds);
+        self.groups.merge_from(other.groups);
+        self.bills.merge_from(other.bills);
+        self.first_receipt_time = (self
+            .first_receipt_time
+            .into_iter()
+            .chain(other.first_receipt_time))
+        .min();
+        self.last_receipt_time = self.last_receipt_time.max(other.last_receipt_time);
+    }
 }
 
 impl Recorder {
@@ -51,21 +75,22 @@ impl Recorder {
         receipt: &ReceiptSummary,
         received_time: Duration,
     ) {
-        let latency_us = received_time.saturating_sub(scheduled.due_time).as_micros();
-        let latency_us = latency_us.try_into().unwrap_or(u32::MAX);
-        self.update_samples(scheduled, |samples| samples.latencies_us.push(latency_us));
+        let latency = received_time.saturating_sub(scheduled.due_time);
+        self.update_samples(scheduled, |samples| {
+            samples.latencies.record_duration(latency)
+        });
         self.first_receipt_time.get_or_insert(received_time);
         self.last_receipt_time = self.last_receipt_time.max(received_time);
         match receipt.outcome {
             Outcome::Executed => {
                 self.counts.executed_count += 1;
                 let action = (scheduled.transaction.contract, scheduled.transaction.action);
-                self.bills_us
+                self.block_bills
                     .entry(receipt.height)
                     .or_default()
                     .entry(action)
                     .or_default()
-                    .push(receipt.cpu_us.try_into().unwrap_or(u32::MAX));
+                    .record_value(receipt.cpu_us);
             }
             Outcome::Failed => self.counts.failed_count += 1,
             Outcome::Rejected => self.counts.rejected_count += 1,
@@ -90,10 +115,7 @@ impl Recorder {
 
     fn update_samples(&mut self, scheduled: &ScheduledTransaction, update: impl Fn(&mut Samples)) {
         let second = scheduled.due_time.as_secs() as usize;
-        if self.seconds.len() <= second {
-            self.seconds.resize_with(second + 1, Samples::default);
-        }
-        update(&mut self.seconds[second]);
+        update(self.seconds.entry(second).or_default());
         if let Some(group) = scheduled.group {
             update(self.groups.entry(group).or_default());
         }
@@ -109,24 +131,27 @@ impl Recorder {
     }
 
     pub fn compute_latency(&self) -> Percentiles {
-        Percentiles::compute(self.list_latencies_us(), self.counts.offered_count)
+        (self.collect_latencies()).compute_percentiles(self.counts.offered_count)
     }
 
     /// Leaves out the refused and lost transactions.
     pub fn compute_final_latency(&self) -> Percentiles {
-        Percentiles::compute(self.list_latencies_us(), self.counts.get_final_count())
+        (self.collect_latencies()).compute_percentiles(self.counts.get_final_count())
     }
 
-    fn list_latencies_us(&self) -> Vec<u32> {
-        Vec::from_iter((self.seconds.iter()).flat_map(|second| second.latencies_us.iter().copied()))
+    fn collect_latencies(&self) -> Histogram {
+        let mut latencies = Histogram::default();
+        (self.seconds.values()).for_each(|samples| latencies.merge_from(samples.latencies.clone()));
+        latencies
     }
 
     pub fn compute_series(&self) -> Vec<SecondReport> {
-        let create_report = |(second, samples): (usize, &Samples)| SecondReport {
+        let second_count = self.seconds.keys().next_back().map_or(0, |last| last + 1);
+        let create_report = |second| SecondReport {
             second,
-            samples: samples.summarize(),
+            samples: (self.seconds.get(&second).unwrap_or(&Samples::default())).summarize(),
         };
-        self.seconds.iter().enumerate().map(create_report).collect()
+        (0..second_count).map(create_report).collect()
     }
 
     pub fn summarize_groups(&self) -> BTreeMap<Name, SampleReport> {
@@ -136,30 +161,30 @@ impl Recorder {
             .collect()
     }
 
-    /// Groups the bills by `contract.action` and by the producer that `headers` name.
-    pub fn compute_bills(
-        &self,
-        headers: &BTreeMap<u64, HeaderSummary>,
-    ) -> BTreeMap<String, ActionBills> {
-        let mut groups: BTreeMap<_, BTreeMap<Name, Vec<u32>>> = BTreeMap::new();
+    /// Assigns the bills to the producers that `headers` name.
+    pub fn attribute_bills(&mut self, headers: &BTreeMap<u64, HeaderSummary>) {
         for header in headers.values() {
-            for (action, bills_us) in self.bills_us.get(&header.height).into_iter().flatten() {
-                groups
-                    .entry(action)
-                    .or_default()
+            for ((contract, action), bills) in self
+                .block_bills
+                .remove(&header.height)
+                .into_iter()
+                .flatten()
+            {
+                let producers = self
+                    .bills
+                    .entry(format!("{contract}.{action}"))
+                    .or_default();
+                producers
                     .entry(header.producer)
                     .or_default()
-                    .extend(bills_us);
+                    .merge_from(bills);
             }
         }
-        groups
-            .into_iter()
-            .map(|((contract, action), bills_us)| {
-                (
-                    format!("{contract}.{action}"),
-                    ActionBills::compute(bills_us),
-                )
-            })
+    }
+
+    pub fn compute_bills(&self) -> BTreeMap<String, ActionBills> {
+        (self.bills.iter())
+            .map(|(action, bills)| (action.clone(), ActionBills::compute(bills)))
             .collect()
     }
 }

@@ -4,15 +4,18 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use meterchain_types::Name;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::chain_check::ChainSummary;
-use crate::feeds::FeedReport;
+use crate::feeds::DeliveryReport;
 use crate::flood::FloodReport;
+use crate::histogram::{Histogram, Merge, merge_fields};
+use crate::reads::ReadReport;
 
 /// The result of a run. `docs/reference/bench.md` describes the fields.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
+    pub(crate) generator_count: usize,
     #[serde(flatten)]
     pub(crate) counts: Counts,
     pub(crate) final_per_second: f64,
@@ -28,7 +31,13 @@ pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) flood: Option<FloodReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub(crate) feed: Option<FeedReport>,
+    pub(crate) feed: Option<DeliveryReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) rows: Option<DeliveryReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) reads: Option<ReadReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) reconnection_count: Option<u64>,
     pub(crate) series: Vec<SecondReport>,
 }
 
@@ -51,7 +60,7 @@ impl Report {
     }
 }
 
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Counts {
     pub offered_count: u64,
     pub executed_count: u64,
@@ -63,6 +72,16 @@ pub(crate) struct Counts {
     /// Failures, rejections and refusals by error code.
     pub error_counts: BTreeMap<String, u64>,
 }
+merge_fields!(Counts {
+    offered_count,
+    executed_count,
+    failed_count,
+    rejected_count,
+    refused_count,
+    lost_count,
+    resent_count,
+    error_counts
+});
 
 impl Counts {
     pub fn get_final_count(&self) -> u64 {
@@ -85,20 +104,10 @@ pub struct Percentiles {
 
 impl Percentiles {
     /// Ranks the transactions without a latency after all others.
-    pub fn compute(mut latencies_us: Vec<u32>, offered_count: u64) -> Self {
-        latencies_us.sort_unstable();
-        let [p50, p99, p999, max] = [500, 990, 999, 1_000].map(|per_mille| {
-            let index = (offered_count * per_mille).div_ceil(1_000).checked_sub(1)?;
-            latencies_us
-                .get(index as usize)
-                .map(|latency_us| f64::from(*latency_us) / 1_000.0)
-        });
-        Self {
-            p50,
-            p99,
-            p999,
-            max,
-        }
+    pub fn compute(latencies_us: Vec<u32>, offered_count: u64) -> Self {
+        let mut histogram = Histogram::default();
+        (latencies_us.into_iter()).for_each(|latency_us| histogram.record_value(latency_us.into()));
+        histogram.compute_percentiles(offered_count)
     }
 }
 
@@ -127,22 +136,22 @@ pub(crate) struct SampleReport {
 
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct ActionBills {
-    median_us: u32,
+    median_us: u64,
     /// The highest producer's median over the lowest producer's.
     producer_ratio: f64,
-    median_us_by_producer: BTreeMap<Name, u32>,
+    median_us_by_producer: BTreeMap<Name, u64>,
 }
 
 impl ActionBills {
-    /// Every producer in `bills_us` has at least one bill.
-    pub fn compute(bills_us: BTreeMap<Name, Vec<u32>>) -> Self {
-        let median_us = compute_median(bills_us.values().flatten().copied().collect());
-        let medians: BTreeMap<_, _> = bills_us
-            .into_iter()
-            .map(|(producer, bills_us)| (producer, compute_median(bills_us)))
+    pub fn compute(bills: &BTreeMap<Name, Histogram>) -> Self {
+        let mut all_bills = Histogram::default();
+        (bills.values()).for_each(|bills| all_bills.merge_from(bills.clone()));
+        let median_us = compute_median(&all_bills);
+        let medians: BTreeMap<_, _> = (bills.iter())
+            .map(|(producer, bills)| (*producer, compute_median(bills)))
             .collect();
         let [lowest, highest] = [medians.values().min(), medians.values().max()]
-            .map(|median| f64::from(*median.unwrap_or(&median_us)));
+            .map(|median| *median.unwrap_or(&median_us) as f64);
         Self {
             median_us,
             producer_ratio: (highest / lowest * 1_000.0).round() / 1_000.0,
@@ -151,9 +160,8 @@ impl ActionBills {
     }
 }
 
-fn compute_median(mut values: Vec<u32>) -> u32 {
-    let index = (values.len() - 1) / 2;
-    *values.select_nth_unstable(index).1
+fn compute_median(bills: &Histogram) -> u64 {
+    bills.find_quantile(500, bills.get_count()).unwrap_or(0)
 }
 
 fn format_counts(counts: &BTreeMap<String, u64>) -> String {
@@ -204,12 +212,34 @@ impl fmt::Display for Report {
                 group.final_count, group.offered_count, group.latency_ms
             )?;
         }
-        if let Some(feed) = &self.feed {
+        for (label, report) in [("feeds", &self.feed), ("rows", &self.rows)] {
+            if let Some(report) = report {
+                writeln!(
+                    formatter,
+                    "{label:13}{} deliveries, {} repeated, {} gaps; after finality {}",
+                    report.delivery_count,
+                    report.repeated_count,
+                    report.gap_count,
+                    report.delivery_ms
+                )?;
+            }
+        }
+        if let Some(count) = self.reconnection_count {
+            writeln!(formatter, "sockets      {count} reconnections")?;
+        }
+        if let Some(reads) = &self.reads {
             writeln!(
                 formatter,
-                "feeds        {} deliveries, {} repeated; after finality {}",
-                feed.delivery_count, feed.repeated_count, feed.delivery_ms
+                "reads        {} of {} answered, {} resent; {}",
+                reads.answered_count, reads.offered_count, reads.resent_count, reads.latency_ms
             )?;
+            if !reads.error_counts.is_empty() {
+                writeln!(
+                    formatter,
+                    "read errors  {}",
+                    format_counts(&reads.error_counts)
+                )?;
+            }
         }
         for (action, bills) in &self.bills {
             writeln!(
@@ -285,13 +315,14 @@ mod tests {
 
     #[test]
     fn the_bill_ratio_compares_producer_medians() {
-        let bills = ActionBills::compute(
-            [
-                ("p0".parse().unwrap(), vec![20, 900, 19]),
-                ("p1".parse().unwrap(), vec![25, 1, 26]),
-            ]
-            .into(),
-        );
+        let mut bills: BTreeMap<Name, Histogram> = BTreeMap::new();
+        for (producer, bills_us) in [("p0", [20, 900, 19]), ("p1", [25, 1, 26])] {
+            let histogram = bills.entry(producer.parse().unwrap()).or_default();
+            bills_us
+                .into_iter()
+                .for_each(|bill_us| histogram.record_value(bill_us));
+        }
+        let bills = ActionBills::compute(&bills);
         assert_eq!((bills.median_us, bills.producer_ratio), (20, 1.25));
     }
 }

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
+use futures::future::OptionFuture;
 use meterchain_abi::Abi;
 use meterchain_client::{Client, NodeClient, Protocol};
 use meterchain_types::{Hash, Name, SLOT_DURATION_US};
@@ -15,17 +16,17 @@ use tracing::{info, warn};
 use crate::chain_check::ChainSummary;
 use crate::flood::{FloodGenerator, FloodSubmitter};
 use crate::generator::{Generator, RunIdentity};
+use crate::measurements::MAX_SEND_DELAY;
 use crate::pacing::BatchQueue;
 use crate::players::Players;
+use crate::reads::{ACCOUNT_PLACEHOLDER, Reader};
 use crate::schedule::Schedule;
 use crate::submission::Submitter;
 use crate::targets::Targets;
-use crate::{AccountShare, FloodConfig, PlayerConfig, Report, Workload};
+use crate::{AccountShare, FloodConfig, Measurements, PlayerConfig, ReadConfig, Workload};
 
 /// The time for the first signatures and health probes.
 const START_DELAY: Duration = Duration::from_micros(SLOT_DURATION_US);
-/// A longer delay behind the schedule changes the measured latency noticeably.
-const MAX_SEND_DELAY: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The settings of a run.
@@ -54,6 +55,8 @@ pub struct BenchConfig {
     pub seed: u64,
     /// Transactions per second.
     pub rate: f64,
+    /// When the schedule starts. The default is as soon as possible.
+    pub start_time: Option<SystemTime>,
     /// The length of the schedule.
     pub duration: Duration,
     /// The most transactions in one request.
@@ -63,8 +66,10 @@ pub struct BenchConfig {
     /// The time from a transaction's due time to its expiry.
     pub lifetime: Duration,
     /// How long a client waits for an answer before it sends the same bytes to the next node.
-    /// It doubles with each repetition. With it, clients also repeat what an overloaded node refuses.
+    /// It grows with each repetition. With it, clients also repeat what an overloaded node refuses.
     pub resend_timeout: Option<Duration>,
+    /// The reads beside the transactions.
+    pub reads: Option<ReadConfig>,
     /// Bad traffic, which is counted apart.
     pub flood: Option<FloodConfig>,
 }
@@ -75,7 +80,7 @@ pub async fn run_bench(
     client: &Client,
     config: BenchConfig,
     mut wait_for_interruption: impl AsyncFnMut(),
-) -> anyhow::Result<Report> {
+) -> anyhow::Result<Measurements> {
     let BenchConfig {
         chain_id,
         rate,
@@ -123,9 +128,13 @@ pub async fn run_bench(
     };
     let first_height = calibrate_generator(&mut generator, client).await;
 
-    let start = Instant::now() + START_DELAY;
+    let start_delay = tokio::select! {
+        delay = wait_for_start(config.start_time) => delay?,
+        () = wait_for_interruption() => bail!("interrupted before the start"),
+    };
+    let (start, generator) = (Instant::now() + start_delay, Arc::new(generator));
     let first_expiry_slot =
-        client.get_current_slot() + (START_DELAY + lifetime).as_micros() as u64 / SLOT_DURATION_US;
+        client.get_current_slot() + (start_delay + lifetime).as_micros() as u64 / SLOT_DURATION_US;
     let run = RunIdentity {
         chain_id,
         first_expiry_slot,
@@ -154,6 +163,11 @@ pub async fn run_bench(
         resend_timeout: config.resend_timeout,
         abort: CancellationToken::new(),
     });
+    let reader = Arc::new(Reader {
+        targets: targets.clone(),
+        rotation: Default::default(),
+        samples: Default::default(),
+    });
     let flood_submitter = Arc::new(FloodSubmitter {
         targets,
         rotation: Default::default(),
@@ -162,6 +176,7 @@ pub async fn run_bench(
 
     let offer_load = {
         let (requests, submitter, run) = (requests.clone(), submitter.clone(), run.clone());
+        let generator = generator.clone();
         BatchQueue::start(schedule, move |index, due_time| {
             generator.create_transaction(&run, share, index, due_time)
         })
@@ -169,7 +184,30 @@ pub async fn run_bench(
             drop(requests.spawn(submitter.clone().submit_batch(batch)))
         })
     };
-    let offer_flood = futures::future::OptionFuture::from(flood.map(|(rate, generator)| {
+    let offer_reads = OptionFuture::from(config.reads.clone().map(|ReadConfig { rate, paths }| {
+        let (requests, reader) = (requests.clone(), reader.clone());
+        let schedule = Schedule {
+            rate,
+            burst: None,
+            max_batch_size: 1,
+            ..schedule
+        };
+        BatchQueue::start(schedule, move |index, due_time| {
+            let account = generator.select_reader(share, index)?;
+            let template = &paths[index as usize % paths.len()];
+            Some((
+                template.replace(ACCOUNT_PLACEHOLDER, account.as_str()),
+                start + due_time,
+            ))
+        })
+        .dispatch_batches(start, stop.clone(), move |batch| {
+            for (path, due_time) in batch {
+                requests.spawn(reader.clone().read_path(path, due_time));
+            }
+        })
+    }));
+    let run_id = run.first_salt;
+    let offer_flood = OptionFuture::from(flood.map(|(rate, generator)| {
         let (requests, submitter) = (requests.clone(), flood_submitter.clone());
         BatchQueue::start(
             Schedule {
@@ -184,7 +222,8 @@ pub async fn run_bench(
         })
     }));
     let complete_requests = async {
-        let (max_send_delay, _) = tokio::join!(offer_load, offer_flood);
+        let (send_delay, read_delay, _) = tokio::join!(offer_load, offer_reads, offer_flood);
+        let max_send_delay = send_delay.max(read_delay.unwrap_or_default());
         let offered_duration = if stop.is_cancelled() {
             start.elapsed()
         } else {
@@ -205,30 +244,54 @@ pub async fn run_bench(
         result = complete_requests => result,
         (never, ()) = futures::future::join(log_progress(&submitter), handle_interruption) => match never {},
     };
+    let players =
+        OptionFuture::from(submitter.players.as_ref().map(Players::collect_samples)).await;
     drop(probes);
-    let is_generator_limited = max_send_delay > MAX_SEND_DELAY;
-    if is_generator_limited {
+    if max_send_delay > MAX_SEND_DELAY {
         warn!(
             "bench fell {max_send_delay:.0?} behind its schedule, which counts as latency; give it more cores, or divide the load with --share"
         );
     }
 
     let chain = ChainSummary::collect(client, first_height).await;
-    let recorder = submitter.recorder.lock();
-    Ok(Report {
-        counts: recorder.counts.clone(),
-        final_per_second: recorder.compute_final_rate(offered_duration),
-        latency_ms: recorder.compute_latency(),
-        final_latency_ms: recorder.compute_final_latency(),
-        groups: recorder.summarize_groups(),
-        max_send_delay_ms: max_send_delay.as_micros() as f64 / 1_000.0,
-        is_generator_limited,
-        bills: recorder.compute_bills(&chain.headers),
-        flood: config.flood.map(|_| flood_submitter.report.lock().clone()),
-        feed: (submitter.players.as_ref()).and_then(Players::summarize_feeds),
-        series: recorder.compute_series(),
+    let mut transactions = std::mem::take(&mut *submitter.recorder.lock());
+    transactions.attribute_bills(&chain.headers);
+    let (feed, rows, reconnection_count) = players.map_or((None, None, None), |samples| {
+        (samples.feed, samples.rows, Some(samples.reconnection_count))
+    });
+    Ok(Measurements {
+        chain_id,
+        run_ids: vec![run_id],
+        transactions,
+        offered_duration,
+        max_send_delay,
+        headers: chain.headers.values().cloned().collect(),
         chain,
+        flood: config.flood.map(|_| flood_submitter.report.lock().clone()),
+        feed,
+        rows,
+        reads: config.reads.map(|_| reader.samples.lock().clone()),
+        reconnection_count,
     })
+}
+
+/// Sleeps until shortly before `start_time`, and returns the time that remains.
+async fn wait_for_start(start_time: Option<SystemTime>) -> anyhow::Result<Duration> {
+    let Some(start_time) = start_time else {
+        return Ok(START_DELAY);
+    };
+    let get_remaining = || start_time.duration_since(SystemTime::now());
+    match get_remaining() {
+        Ok(remaining) => {
+            info!("prepared {remaining:.1?} before the start");
+            tokio::time::sleep(remaining.saturating_sub(START_DELAY)).await;
+            Ok(get_remaining().unwrap_or_default())
+        }
+        Err(error) => bail!(
+            "the preparation ended {:.1?} after --start-at; choose a later time",
+            error.duration()
+        ),
+    }
 }
 
 /// Estimates the workload's CPU limits. Returns the final height, or 0 if no node answers.
@@ -264,5 +327,17 @@ async fn log_progress(submitter: &Submitter) -> std::convert::Infallible {
             counts.refused_count,
             counts.lost_count
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn schedule_does_not_start_before_the_start_time() {
+        let start_time = SystemTime::now() + 3 * START_DELAY;
+        let delay = wait_for_start(Some(start_time)).await.unwrap();
+        assert!(delay <= START_DELAY && SystemTime::now() + delay >= start_time);
     }
 }

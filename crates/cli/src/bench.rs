@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use meterchain_bench::{
-    AccountShare, BenchConfig, FloodConfig, FloodKind, PlayerConfig, Report, Workload, run_bench,
+    AccountShare, BenchConfig, FloodConfig, FloodKind, Measurements, PlayerConfig, ReadConfig,
+    Report, Workload, run_bench,
 };
 use meterchain_client::{Client, MAX_BATCH_SIZE, NodeClient, Protocol};
 use meterchain_crypto::SecretKey;
@@ -31,11 +32,17 @@ pub struct BenchOptions {
     #[command(flatten)]
     network: NetworkOptions,
     /// Transactions per second
-    #[arg(long, value_name = "N", value_parser = parse_rate)]
-    rate: f64,
+    #[arg(long, value_name = "N", value_parser = parse_rate, required_unless_present = "merge")]
+    rate: Option<f64>,
     /// The length of the schedule
-    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
-    duration: Duration,
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, required_unless_present = "merge")]
+    duration: Option<Duration>,
+    /// Also writes the counts and histograms to this file, for --merge
+    #[arg(long, value_name = "FILE")]
+    save: Option<PathBuf>,
+    /// Offers no load, and reports the saved runs of several generators as one
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["rate", "duration"])]
+    merge: Vec<PathBuf>,
     #[command(flatten)]
     traffic: TrafficOptions,
 }
@@ -67,12 +74,30 @@ pub struct TrafficOptions {
     /// seed and rate offer the load together
     #[arg(long, value_name = "NUMBER/COUNT", default_value = "1/1")]
     share: AccountShare,
+    /// Starts the load at this Unix time, so that several generators start together [default: when ready]
+    #[arg(long, value_name = "SECONDS")]
+    start_at: Option<u32>,
     /// Spreads the senders over N WebSockets, instead of sending HTTP requests
     #[arg(long, value_name = "N", conflicts_with = "http1")]
     connections: Option<std::num::NonZeroUsize>,
     /// Subscribes each sender to the events that have its name as a topic, and times their delivery
     #[arg(long, requires = "connections")]
     feeds: bool,
+    /// Times the deliveries from these nodes' first report of a block, such as a gateway's followers
+    /// [default: the first report on any of the WebSockets]
+    #[arg(long, value_name = "NODE", num_args = 1.., value_delimiter = ',', requires = "connections")]
+    finality_nodes: Vec<String>,
+    /// Also sends N reads per second over HTTP, which --share divides too
+    #[arg(long, value_name = "N", value_parser = parse_rate)]
+    reads: Option<f64>,
+    /// The paths of those reads, in turn. `{account}` stands for an account, as skewed as the senders
+    #[arg(
+        long = "read-path",
+        value_name = "PATH",
+        requires = "reads",
+        default_value = "/v1/accounts/{account}"
+    )]
+    read_paths: Vec<String>,
     /// The most transactions in one request
     #[arg(long, value_name = "N", default_value_t = MAX_BATCH_SIZE as u64, value_parser = value_parser!(u64).range(1..=MAX_BATCH_SIZE as u64))]
     batch_size: u64,
@@ -83,7 +108,7 @@ pub struct TrafficOptions {
     #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = value_parser!(u64).range(1..=290))]
     lifetime: u64,
     /// Sends the same bytes to the next node when a request has had no answer for this long, then for
-    /// twice as long, and repeats what an overloaded node refuses
+    /// up to four times as long, and repeats what an overloaded node refuses
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     resend_after: Option<Duration>,
     /// Submits over HTTP/1.1, with a connection per open request, instead of HTTP/2
@@ -107,16 +132,22 @@ pub fn parse_rate(text: &str) -> anyhow::Result<f64> {
 
 impl BenchOptions {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let report = self
-            .traffic
-            .offer_load(
-                &self.network.open()?,
-                self.rate,
-                self.duration,
-                listen_for_interruption()?,
-            )
-            .await?;
+        let measurements = match self.rate.zip(self.duration) {
+            Some((rate, duration)) => {
+                let (network, interruption) = (self.network.open()?, listen_for_interruption()?);
+                (self
+                    .traffic
+                    .measure_load(&network, rate, duration, interruption))
+                .await?
+            }
+            None => merge_measurements(&self.merge)?,
+        };
+        let report = measurements.create_report();
         output.print_result(&report, &report)?;
+        if let Some(path) = &self.save {
+            std::fs::write(path, serde_json::to_vec(&measurements)?)
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
         report.check_state_roots()
     }
 }
@@ -135,6 +166,22 @@ impl TrafficOptions {
         duration: Duration,
         wait_for_interruption: impl AsyncFnMut(),
     ) -> anyhow::Result<Report> {
+        let measurements = self.measure_load(network, rate, duration, wait_for_interruption);
+        Ok(measurements.await?.create_report())
+    }
+
+    async fn measure_load(
+        self,
+        network: &Network,
+        rate: f64,
+        duration: Duration,
+        wait_for_interruption: impl AsyncFnMut(),
+    ) -> anyhow::Result<Measurements> {
+        let resolve_nodes = |names: &[String]| match names {
+            [] => Ok(Vec::new()),
+            names => network.resolve_nodes(names),
+        };
+        let finality_nodes = resolve_nodes(&self.finality_nodes)?;
         let (workload, targets) = (
             Workload::load(&self.workload)?,
             self.resolve_targets(network)?,
@@ -182,6 +229,7 @@ impl TrafficOptions {
             players: self.connections.map(|count| PlayerConfig {
                 connection_count: count.get(),
                 has_feeds: self.feeds,
+                finality_nodes,
             }),
             key_seeds: keyed_accounts.into_iter().flatten().collect(),
             share: self.share,
@@ -191,10 +239,14 @@ impl TrafficOptions {
             lifetime: Duration::from_secs(self.lifetime),
             resend_timeout: self.resend_after,
             targets,
-            fallback_targets: match self.fallback_targets.is_empty() {
-                true => Vec::new(),
-                false => network.resolve_nodes(&self.fallback_targets)?,
-            },
+            fallback_targets: resolve_nodes(&self.fallback_targets)?,
+            start_time: self
+                .start_at
+                .map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds.into())),
+            reads: self.reads.map(|rate| ReadConfig {
+                rate,
+                paths: self.read_paths,
+            }),
             accounts,
             workload,
             abis,
@@ -211,6 +263,23 @@ impl TrafficOptions {
         }
         network.resolve_nodes(&self.targets)
     }
+}
+
+fn merge_measurements(paths: &[PathBuf]) -> anyhow::Result<Measurements> {
+    let mut total: Option<Measurements> = None;
+    for path in paths {
+        let mut add_file = || -> anyhow::Result<()> {
+            let measurements = serde_json::from_slice(&std::fs::read(path)?)
+                .context("expected a file that `bench --save` has written")?;
+            match &mut total {
+                Some(total) => total.merge_from(measurements)?,
+                None => total = Some(measurements),
+            }
+            Ok(())
+        };
+        add_file().with_context(|| format!("cannot merge {}", path.display()))?;
+    }
+    total.context("--merge needs a file")
 }
 
 /// Returns the accounts of the list at `path`, each with the secret seed of its public key.

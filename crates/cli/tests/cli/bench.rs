@@ -136,12 +136,20 @@ fn shares_of_accounts_with_supplied_keys_add_up_to_the_load() {
     let executed_counts = [1, 2].map(|number| {
         let report = devnet.run_json(&format!(
             "bench --url {url} --rate 60 --duration 1 --workload rolls.toml \
-             --accounts-file testers.csv --key-file load.key --share {number}/2"
+             --accounts-file testers.csv --key-file load.key --share {number}/2 \
+             --reads 20 --save {number}.json"
         ));
         get_counts(&report)[1]
     });
     assert!(!executed_counts.contains(&0), "{executed_counts:?}");
     assert_eq!(executed_counts.iter().sum::<u64>(), 60);
+    let merged = devnet.run_json("bench --merge 1.json 2.json");
+    assert_eq!(get_counts(&merged), [60, 60, 0, 0, 0, 0], "{merged}");
+    assert_eq!(merged["series"][0]["final_count"], 60, "{merged}");
+    assert_eq!(merged["reads"]["answered_count"], 20, "{merged}");
+    (devnet.run_command("bench --merge 1.json 1.json")).expect_failure("has the same run");
+    (devnet.run_command("bench --devnet net --rate 1 --duration 1 --start-at 1000"))
+        .expect_failure("after --start-at");
 }
 
 #[test]
@@ -164,4 +172,5 @@ fn connected_players_keep_their_receipts_and_feeds_when_their_node_dies() {
         "{report}"
     );
     assert_eq!(report["feed"]["repeated_count"], 0, "{report}");
+    assert_eq!(report["feed"]["gap_count"], 0, "{report}");
 }
