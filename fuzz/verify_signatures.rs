@@ -7,10 +7,10 @@ use std::sync::LazyLock;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
-use meterchain_crypto::{SignatureBackend, TransactionVerifier, verify_signature};
+use meterchain_crypto::{SignatureBackend, TransactionVerifier, verify_authorization};
 use meterchain_platform::WorkerPool;
 use meterchain_types::{
-    Authorization, Hash, Name, PublicKey, Signature, SignedTransaction, Transaction, Version,
+    Authorization, Hash, Name, PublicKey, Signature, SignedTransaction, Transaction,
 };
 use sha2::{Digest, Sha512};
 
@@ -91,11 +91,10 @@ fn create_transaction(salt: u64, input: &SignatureInput) -> SignedTransaction {
     if let Some(index) = input.flipped_bit {
         response[usize::from(index / 8)] ^= 1 << (index % 8);
     }
-    let authorization = Authorization {
-        scheme: Version,
-        public_key: PublicKey(key),
-        signature: Signature([commitment, response].as_flattened().try_into().unwrap()),
-    };
+    let authorization = Authorization::from_ed25519(
+        PublicKey(key),
+        Signature([commitment, response].as_flattened().try_into().unwrap()),
+    );
     SignedTransaction::new(body, vec![authorization])
 }
 
@@ -106,16 +105,8 @@ libfuzzer_sys::fuzz_target!(|inputs: Vec<SignatureInput>| {
             .map(|(salt, input)| create_transaction(salt, input)),
     );
     let is_valid = |transaction: &SignedTransaction| {
-        let Authorization {
-            public_key,
-            signature,
-            ..
-        } = &transaction.authorizations()[0];
-        verify_signature(
-            public_key,
-            &transaction.compute_signing_message(&Hash::ZERO),
-            signature,
-        )
+        let message = transaction.compute_signing_message(&Hash::ZERO);
+        verify_authorization(&transaction.authorizations()[0], &message)
     };
     let expected = Vec::from_iter(transactions.iter().map(is_valid));
     for backend in [

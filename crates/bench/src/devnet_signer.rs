@@ -12,7 +12,7 @@ use curve25519_dalek::scalar::clamp_integer;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use meterchain_crypto::derive_devnet_key;
 use meterchain_types::{
-    Authorization, Hash, Name, PublicKey, Signature, SignedTransaction, Transaction, Version,
+    Authorization, Hash, Name, PublicKey, Signature, SignedTransaction, Transaction,
 };
 use sha2::{Digest, Sha512};
 
@@ -55,11 +55,7 @@ impl DevnetSigner {
         let mut signature = Signature::ZERO;
         signature.0[..32].copy_from_slice(&commitment.0);
         signature.0[32..].copy_from_slice((nonce + challenge * self.secret_scalar).as_bytes());
-        let authorization = Authorization {
-            scheme: Version,
-            public_key: self.public_key,
-            signature,
-        };
+        let authorization = Authorization::from_ed25519(self.public_key, signature);
         SignedTransaction::new(body, vec![authorization])
     }
 }
@@ -102,8 +98,8 @@ mod tests {
         let mut commitments = BTreeSet::new();
         for _ in 0..=2 * NONCE_BATCH_SIZE {
             let signed = signer.sign_transaction(&Hash::ZERO, body.clone());
-            let authorization = signed.authorizations()[0];
-            assert_eq!(authorization.public_key, public_key);
+            let authorization = &signed.authorizations()[0];
+            assert_eq!(authorization.public_key.to_ed25519().unwrap(), public_key);
             assert!(verify_signature(
                 &public_key,
                 &message,

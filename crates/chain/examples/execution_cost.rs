@@ -14,7 +14,7 @@ use meterchain_platform::{Clocks, WorkerPool};
 use meterchain_testkit::{Mix, Step, TestChain, Workload, create_genesis, parse_name};
 use meterchain_types::{
     Authorization, Genesis, Parameters, Signature, SignedTransaction, Sponsorship, SystemAction,
-    Transaction, Version,
+    Transaction,
 };
 use rustix::time::{ClockId, clock_gettime};
 
@@ -51,9 +51,9 @@ fn authorize(genesis: &Genesis, transaction: Transaction) -> SignedTransaction {
         .parse()
         .unwrap();
     let authorization = Authorization {
-        scheme: Version,
         public_key: genesis.accounts[index].keys[0].public_key,
         signature: Signature::ZERO,
+        assertion: None,
     };
     SignedTransaction::new(transaction, vec![authorization])
 }
@@ -83,7 +83,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     genesis.accounts[PLAYER_COUNT + 1].allowance_us = 1 << 50;
     let contract = parse_name("arcade");
     let sponsorship = Some(Sponsorship {
-        contract,
+        calls: contract.into(),
         player_allowance_us: 1 << 50,
     });
     let mut chain = TestChain::new(&genesis);

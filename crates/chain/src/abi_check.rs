@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use meterchain_abi::{Abi, Action};
 use meterchain_state::StateReader;
-use meterchain_types::{AbiFingerprint, Hash, LocalFault, Name, Transaction};
+use meterchain_types::{AbiFingerprint, CallRef, Hash, LocalFault, Name, Transaction};
 use meterchain_vm::limits::MAX_EXPORTS;
 use parking_lot::RwLock;
 
@@ -93,14 +93,20 @@ fn load_compatibility(
     })
 }
 
-/// Returns whether the code that is active in `slot` reads the arguments as they were meant: it has
-/// the transaction's fingerprint, or is a compatible upgrade of a recent deployment that had it.
-pub(crate) fn has_matching_abi(
+/// Returns the first call, with its index, whose arguments the code that is active in `slot` would
+/// misread. The code must have the call's fingerprint, or be a compatible upgrade of a recent
+/// deployment that had it.
+pub(crate) fn find_abi_mismatch<'a>(
     state: &impl StateReader,
-    transaction: &Transaction,
+    transaction: &'a Transaction,
     slot: u64,
-) -> Result<bool, LocalFault> {
-    compare_abi(state, transaction, slot, |_| ())
+) -> Result<Option<(usize, CallRef<'a>)>, LocalFault> {
+    for (index, call) in transaction.iter_calls().enumerate() {
+        if !compare_abi(state, call, slot, |_| ())? {
+            return Ok(Some((index, call)));
+        }
+    }
+    Ok(None)
 }
 
 /// An entry of [`FINGERPRINTS`] or, with a second hash, of [`COMPATIBILITY`].
@@ -119,30 +125,31 @@ struct Checks {
 }
 
 impl CheckedAbis {
-    fn find_new_key(&self, transaction: &Transaction) -> Option<CheckKey> {
-        let fingerprint = transaction.options.abi_fingerprint?;
-        let key = (fingerprint, transaction.contract, transaction.action);
-        (!self.0.read().check_keys.contains(&key)).then_some(key)
+    fn iter_new_keys(&self, transaction: &Transaction) -> impl Iterator<Item = CheckKey> {
+        (transaction.iter_calls())
+            .filter_map(|call| Some((call.abi_fingerprint?, *call.contract, *call.action)))
+            .filter(|key| !self.0.read().check_keys.contains(key))
     }
 
-    /// Records that the block has an entry which has checked the fingerprint of `transaction`.
+    /// Records that the block has an entry which has checked the fingerprints of `transaction`.
     pub fn record_check(
         &self,
         state: &impl StateReader,
         transaction: &Transaction,
         slot: u64,
     ) -> Result<(), LocalFault> {
-        if let Some(key) = self.find_new_key(transaction) {
+        let keys = Vec::from_iter(self.iter_new_keys(transaction));
+        if !keys.is_empty() {
             let (cache_keys, parse_ns) = self.list_misses(state, transaction, slot)?;
             let mut checks = self.0.write();
-            checks.check_keys.insert(key);
+            checks.check_keys.extend(keys);
             checks.cache_keys.extend(cache_keys);
             checks.parse_ns = checks.parse_ns.saturating_add(parse_ns);
         }
         Ok(())
     }
 
-    /// Returns the time of [`has_matching_abi`] on a voter that has replayed only this block, less
+    /// Returns the time of [`find_abi_mismatch`] on a voter that has replayed only this block, less
     /// what is left of [`BLOCK_PARSE_NS`].
     pub fn estimate_check_ns(
         &self,
@@ -150,7 +157,7 @@ impl CheckedAbis {
         transaction: &Transaction,
         slot: u64,
     ) -> Result<u64, LocalFault> {
-        if self.find_new_key(transaction).is_none() {
+        if self.iter_new_keys(transaction).next().is_none() {
             return Ok(0);
         }
         let (_, parse_ns) = self.list_misses(state, transaction, slot)?;
@@ -165,7 +172,9 @@ impl CheckedAbis {
         slot: u64,
     ) -> Result<(BTreeSet<CacheKey>, u64), LocalFault> {
         let (mut keys, mut total_ns) = (BTreeSet::new(), 0_u64);
-        compare_abi(state, transaction, slot, |key| keys.extend([key]))?;
+        for call in transaction.iter_calls() {
+            compare_abi(state, call, slot, |key| keys.extend([key]))?;
+        }
         keys.retain(|key| !self.0.read().cache_keys.contains(key));
         for code_hash in
             (keys.iter()).flat_map(|&(first, second)| second.into_iter().chain([first]))
@@ -183,12 +192,12 @@ impl CheckedAbis {
 /// Calls `visit_key` for each cache entry that it uses.
 fn compare_abi(
     state: &impl StateReader,
-    transaction: &Transaction,
+    call: CallRef<'_>,
     slot: u64,
     mut visit_key: impl FnMut(CacheKey),
 ) -> Result<bool, LocalFault> {
-    let (contract, action_name) = (&transaction.contract, &transaction.action);
-    let Some(fingerprint) = transaction.options.abi_fingerprint else {
+    let (contract, action_name) = (call.contract, call.action);
+    let Some(fingerprint) = call.abi_fingerprint else {
         return Ok(true);
     };
     // Without code, execution reports `unknown_contract`.
@@ -307,7 +316,8 @@ mod tests {
             for state in &states {
                 for (index, (_, fingerprint)) in modules.iter().enumerate() {
                     state.read_bytes.set(0);
-                    let verdict = has_matching_abi(state, &create_call(&chain, *fingerprint), 1);
+                    let verdict = find_abi_mismatch(state, &create_call(&chain, *fingerprint), 1)
+                        .map(|call| call.is_none());
                     assert_eq!(verdict.unwrap(), index > 0);
                     assert!(!is_repeated || state.read_bytes.get() < 1_000);
                 }
@@ -323,7 +333,8 @@ mod tests {
         {
             let (code, fingerprint) = create_module(1, action_count);
             let state = create_state(tag, &[(code.into(), fingerprint)]);
-            let verdict = has_matching_abi(&state, &create_call(&chain, fingerprint), 1);
+            let verdict = find_abi_mismatch(&state, &create_call(&chain, fingerprint), 1)
+                .map(|call| call.is_none());
             assert_eq!(verdict.unwrap(), expected);
         }
     }

@@ -1,8 +1,8 @@
 //! Key lists, and the checks of rule R2 that admission and blocks share.
 
 use meterchain_types::{
-    Account, AccountKey, Incarnation, KeyScope, MAX_AUTHORIZATIONS, MAX_LIFETIME_SLOTS, Name,
-    Parameters, PublicKey, Refusal, Rules, SignedTransaction, SystemAction, SystemRequest,
+    Account, AccountKey, CallScope, Incarnation, KeyScope, MAX_AUTHORIZATIONS, MAX_LIFETIME_SLOTS,
+    Name, Parameters, PlayerKey, Refusal, Rules, SignedTransaction, SystemAction, SystemRequest,
     Transaction, TransactionOptions,
 };
 use meterchain_vm::validate_module;
@@ -12,6 +12,8 @@ use crate::execution::{ResourceCounter, is_interruptible};
 
 /// The maximum number of full and session keys of one account.
 pub const MAX_ACCOUNT_KEYS: usize = 32;
+/// The maximum number of entries in the scopes of one account. Each of its transactions decodes them.
+const MAX_ACCOUNT_SCOPE_ENTRIES: usize = 256;
 
 /// Why an account cannot have a list of keys.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,10 +24,18 @@ pub const MAX_ACCOUNT_KEYS: usize = 32;
 pub enum InvalidKeys {
     #[error("{key_count} keys exceed the limit of {MAX_ACCOUNT_KEYS}")]
     TooManyKeys { key_count: usize },
+    #[error(
+        "the session keys list {entry_count} contracts and actions, above the limit of {MAX_ACCOUNT_SCOPE_ENTRIES}"
+    )]
+    TooManyScopeEntries { entry_count: usize },
+    #[error(
+        "key {public_key} is a passkey, which cannot sign the operator's recovery of the chain"
+    )]
+    OperatorPasskey { public_key: PlayerKey },
     #[error("key {public_key} is listed twice")]
-    DuplicateKey { public_key: PublicKey },
+    DuplicateKey { public_key: PlayerKey },
     #[error("session key {public_key} names the system contract")]
-    SystemSession { public_key: PublicKey },
+    SystemSession { public_key: PlayerKey },
     #[error(
         "threshold {threshold} must be at least 1, at most {MAX_AUTHORIZATIONS}, and at most the {full_key_count} full keys"
     )]
@@ -35,32 +45,39 @@ pub enum InvalidKeys {
     },
 }
 
-/// Checks that `keys` are distinct and that their full keys can reach `threshold`.
-pub fn validate_keys(keys: &[AccountKey], threshold: u8) -> Result<(), InvalidKeys> {
+/// Checks that the `keys` of `account` are distinct and that their full keys can reach `threshold`.
+pub fn validate_keys(
+    account: &Name,
+    keys: &[AccountKey],
+    threshold: u8,
+) -> Result<(), InvalidKeys> {
     if keys.len() > MAX_ACCOUNT_KEYS {
         return Err(InvalidKeys::TooManyKeys {
             key_count: keys.len(),
         });
     }
-    for (
-        index,
-        &AccountKey {
-            public_key, scope, ..
-        },
-    ) in keys.iter().enumerate()
-    {
-        if keys[..index].iter().any(|key| key.public_key == public_key) {
+    let scopes = keys.iter().filter_map(AccountKey::get_calls);
+    let entry_count = scopes.flat_map(CallScope::entries).count();
+    if entry_count > MAX_ACCOUNT_SCOPE_ENTRIES {
+        return Err(InvalidKeys::TooManyScopeEntries { entry_count });
+    }
+    for (index, key) in keys.iter().enumerate() {
+        let public_key = key.public_key;
+        if keys[..index]
+            .iter()
+            .any(|other| other.public_key.id == public_key.id)
+        {
             return Err(InvalidKeys::DuplicateKey { public_key });
         }
         // Such a key could add a full key.
-        if matches!(
-            scope,
-            KeyScope::Session {
-                contract: Name::SYSTEM,
-                ..
-            }
-        ) {
+        if key
+            .get_calls()
+            .is_some_and(|calls| calls.names_contract(&Name::SYSTEM))
+        {
             return Err(InvalidKeys::SystemSession { public_key });
+        }
+        if public_key.is_passkey() && *account == Name::OPERATOR {
+            return Err(InvalidKeys::OperatorPasskey { public_key });
         }
     }
     let full_key_count = keys
@@ -116,9 +133,14 @@ pub(crate) fn check_transaction(
         return Err(Refusal::AccountBanned { account });
     }
     if find_last_authorized_slot(transaction, &sender) < Some(slot) {
+        let key = sender.keys.iter().find(|key| has_signed(transaction, key));
+        let excluded_call = key.and_then(|key| key.get_calls()?.find_excluded_call(transaction));
         return Err(Refusal::Unauthorized {
             account,
-            contract: transaction.contract,
+            contract: excluded_call.map_or(transaction.contract, |call| call.contract),
+            action: excluded_call
+                .and_then(|call| call.action)
+                .unwrap_or(transaction.action),
         });
     }
     Ok(sender)
@@ -137,6 +159,7 @@ fn check_incarnation(transaction: &Transaction, expected: Incarnation) -> Result
 }
 
 pub(crate) fn check_options(transaction: &Transaction, rules: &Rules) -> Result<(), Refusal> {
+    (transaction.check_calls()).map_err(|reason| Refusal::Malformed { reason })?;
     if !rules.has_idempotency_keys && transaction.options.incarnation.is_some() {
         return Err(Refusal::Malformed {
             reason: format!(
@@ -167,10 +190,12 @@ pub(crate) fn compute_max_cpu_range(
         parameters.min_transaction_cpu_us,
         parameters.max_transaction_cpu_us,
     );
-    let Some(resource_rules) = &rules.resources else {
+    let (Some(resource_rules), Some(resources)) =
+        (&rules.resources, ResourceCounter::new(rules, transaction))
+    else {
         return (minimum_us, maximum_us);
     };
-    let resource_us = ResourceCounter::new(resource_rules, transaction).compute_charge_us();
+    let resource_us = resources.compute_charge_us();
     let extra_us = match transaction.contract {
         Name::SYSTEM if !is_interruptible(rules, transaction) => resource_rules.system_extra_us,
         _ => 0,
@@ -198,22 +223,23 @@ pub(crate) fn check_max_cpu(
     Ok(())
 }
 
-/// Accepts one valid session key alone, or at least `threshold` distinct full keys and no other.
-/// A relay therefore cannot raise the fuel of a transaction by appending signatures.
+fn has_signed(transaction: &SignedTransaction, key: &AccountKey) -> bool {
+    (transaction.authorizations().iter()).any(|signer| signer.public_key == key.public_key)
+}
+
+/// Accepts one session key that has every call in its scope, or at least `threshold` distinct full
+/// keys and no other. A relay therefore cannot raise the fuel of a transaction by appending signatures.
 fn find_last_authorized_slot(transaction: &SignedTransaction, sender: &Account) -> Option<u64> {
     let authorizations = transaction.authorizations();
-    let signing_keys = sender.keys.iter().filter(|key| {
-        authorizations
-            .iter()
-            .any(|authorization| authorization.public_key == key.public_key)
-    });
+    let signing_keys = sender
+        .keys
+        .iter()
+        .filter(|key| has_signed(transaction, key));
     if authorizations.len() == 1
-        && let Some(KeyScope::Session {
-            contract,
-            expiry_slot,
-        }) = signing_keys.clone().next().map(|key| key.scope)
+        && let Some(KeyScope::Session { calls, expiry_slot }) =
+            signing_keys.clone().next().map(|key| &key.scope)
     {
-        return (contract == transaction.contract).then_some(expiry_slot);
+        return (calls.find_excluded_call(transaction).is_none()).then_some(*expiry_slot);
     }
     let full_key_count = signing_keys
         .filter(|key| key.scope == KeyScope::Full)
@@ -228,7 +254,7 @@ fn compute_deployment_us(transaction: &SignedTransaction, rules: &'static Rules)
     let SystemAction::Deploy { code } = request.ok()?.action else {
         return None;
     };
-    let mut resources = ResourceCounter::new(rules.resources.as_ref()?, transaction);
+    let mut resources = ResourceCounter::new(rules, transaction)?;
     resources.record_compilation(validate_module(rules, &code).ok()?.compile_us);
     Some(resources.compute_charge_us())
 }

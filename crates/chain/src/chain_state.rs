@@ -4,13 +4,13 @@ use std::fmt;
 use std::sync::Arc;
 
 use meterchain_metering::window::{WindowOverflow, compute_usage, find_retry_slot};
-use meterchain_state::State;
+use meterchain_state::{ScanOrder, State, StateReader};
 use meterchain_types::{
-    Account, EpochConfig, LeaderSchedule, LocalFault, Name, Refusal, SignedHeader,
-    SignedTransaction,
+    Account, EpochConfig, LeaderSchedule, LocalFault, Name, PlayerKey, Refusal, SignedHeader,
+    SignedTransaction, Transaction, state_key,
 };
 
-use crate::abi_check::has_matching_abi;
+use crate::abi_check::find_abi_mismatch;
 use crate::authorization::check_transaction;
 use crate::execution::{PayerWindows, check_sponsor_exposure};
 use crate::{RecentHistory, records};
@@ -87,7 +87,7 @@ impl ChainState {
         let Ok(rules) = self.epoch.get_rules() else {
             return Ok(Err(Refusal::NotReady {}));
         };
-        let (contract, next_slot) = (transaction.contract, self.header.slot.saturating_add(1));
+        let next_slot = self.header.slot.saturating_add(1);
         let sender = self.get_account(&transaction.sender)?;
         let parameters = &self.epoch.parameters;
         let sender = match check_transaction(
@@ -101,24 +101,59 @@ impl ChainState {
             Ok(sender) => sender,
             Err(refusal) => return Ok(Err(refusal)),
         };
-        if records::read_active_deployment(&self.state, &contract, next_slot)?
-            .is_some_and(|deployment| deployment.is_paused)
-        {
-            return Ok(Err(Refusal::ContractPaused { contract }));
+        for &contract in transaction.iter_calls().map(|call| call.contract) {
+            if records::read_active_deployment(&self.state, &contract, next_slot)?
+                .is_some_and(|deployment| deployment.is_paused)
+            {
+                return Ok(Err(Refusal::ContractPaused { contract }));
+            }
         }
-        if !has_matching_abi(&self.state, transaction, next_slot)? {
-            let action = transaction.action;
+        if let Some((_, call)) = find_abi_mismatch(&self.state, transaction, next_slot)? {
+            let (contract, action) = (*call.contract, *call.action);
             return Ok(Err(Refusal::AbiMismatch { contract, action }));
         }
         let Some(windows) = PayerWindows::read(rules, &self.state, transaction, &sender)? else {
-            let sponsor = transaction.get_payer();
-            return Ok(Err(Refusal::NotSponsored { sponsor, contract }));
+            return self.describe_missing_offer(transaction).map(Err);
         };
         if let Err(refusal) = check_sponsor_exposure(rules, transaction, &sender) {
             return Ok(Err(refusal));
         }
         (self.check_allowance(&windows, transaction.max_cpu_us))
             .map_err(|error| to_corruption(&transaction.get_payer(), error))
+    }
+
+    /// Returns the refusal of `transaction`, whose sponsor does not pay for it.
+    pub(crate) fn describe_missing_offer(
+        &self,
+        transaction: &Transaction,
+    ) -> Result<Refusal, LocalFault> {
+        let sponsor = transaction.get_payer();
+        let offer = self
+            .get_account(&sponsor)?
+            .and_then(|account| account.sponsorship);
+        let excluded_call = offer.and_then(|offer| offer.calls.find_excluded_call(transaction));
+        Ok(Refusal::NotSponsored {
+            sponsor,
+            contract: excluded_call.map_or(transaction.contract, |call| call.contract),
+            action: excluded_call
+                .and_then(|call| call.action)
+                .unwrap_or(transaction.action),
+        })
+    }
+
+    /// Returns the first `limit` accounts that have `public_key` as a full key, shortest name first.
+    pub fn list_key_holders(
+        &self,
+        public_key: &PlayerKey,
+        limit: usize,
+    ) -> Result<Vec<Name>, LocalFault> {
+        let prefix = state_key::key_holder_prefix(public_key);
+        let entries = self
+            .state
+            .scan_in_order(ScanOrder::Ascending, &prefix, None, limit)?;
+        (entries.iter())
+            .map(|(key, _)| records::decode_record(key, &key[prefix.len()..]))
+            .collect()
     }
 
     /// Returns how much of its allowance with `sponsor` the account `player` has left.

@@ -85,6 +85,11 @@ impl InvalidBlock {
 
 /// Evaluates to the name and both values of the first listed field in which two structs differ.
 macro_rules! find_differing_field {
+    // This form does not compile unless it lists every field of `$name` but `$skipped`.
+    ($recorded:expr, $expected:expr, $name:ident without $skipped:ident, [$($field:ident),+]) => {{
+        let $name { $skipped: _, $($field: _),+ } = $recorded;
+        find_differing_field!($recorded, $expected, [$($field),+])
+    }};
     ($recorded:expr, $expected:expr, [$($field:ident),+]) => {
         None$(.or_else(|| {
             let (recorded, expected) = (&$recorded.$field, &$expected.$field);

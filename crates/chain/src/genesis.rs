@@ -8,7 +8,7 @@ use meterchain_metering::window::WindowOverflow;
 use meterchain_state::{State, WriteSet};
 use meterchain_types::{
     Block, BlockHeader, BodyCommitments, ContractRecord, ContractVersion, Genesis, GenesisAccount,
-    GenesisContract, GenesisItem, Hash, InvalidEpoch, LocalFault, Name, Rules, SeedProof,
+    GenesisContract, GenesisItem, Hash, InvalidEpoch, KeyScope, LocalFault, Name, Rules, SeedProof,
     Signature, SignedHeader, encode, get_block_time_us, state_key,
 };
 use meterchain_vm::limits::{MAX_ROW_KEY_BYTES, MAX_ROW_VALUE_BYTES};
@@ -40,6 +40,10 @@ pub enum GenesisError {
     DuplicateName { name: Name },
     #[error("genesis account {name}: {error}")]
     InvalidKeys { name: Name, error: InvalidKeys },
+    #[error(
+        "genesis account {name} has a passkey or a session key with a list of calls, which need protocol version 5"
+    )]
+    UnsupportedKey { name: Name },
     #[error("genesis contract {name} has no account of that name")]
     MissingOwner { name: Name },
     #[error("genesis contract {name}: {error}")]
@@ -143,7 +147,7 @@ impl Chain {
                 if let Some(quota) = quotas.get_mut(&account.name) {
                     *quota = Some(account.storage_quota_bytes);
                 }
-                write_account(write, account, genesis.slot)
+                write_account(write, account, genesis.slot, rules)
             }
             GenesisItem::Row(contract_index, index, row) => {
                 let (name, usage_bytes) =
@@ -188,9 +192,13 @@ fn write_account(
     write: &mut RecordWriter<'_>,
     source: &GenesisAccount,
     slot: u64,
+    rules: &Rules,
 ) -> Result<(), GenesisError> {
     let name = source.name;
-    validate_keys(&source.keys, source.threshold)
+    if !source.keys.iter().all(|key| key.exists_under(rules)) {
+        return Err(GenesisError::UnsupportedKey { name });
+    }
+    validate_keys(&name, &source.keys, source.threshold)
         .map_err(|error| GenesisError::InvalidKeys { name, error })?;
     let mut account = create_account(
         source.keys.clone(),
@@ -203,6 +211,11 @@ fn write_account(
     account.can_deploy = source.can_deploy;
     if name == Name::SYSTEM || !write(state_key::account(&name), &encode(&account))? {
         return Err(GenesisError::DuplicateName { name });
+    }
+    for key in &account.keys {
+        if rules.has_key_index && key.scope == KeyScope::Full {
+            write(state_key::key_holder(&key.public_key, &name), &[])?;
+        }
     }
     Ok(())
 }

@@ -147,14 +147,15 @@ fn create_sender_key(transaction: &Transaction) -> Key {
 #[derive(Clone, Default)]
 pub(crate) struct KeyPredictor {
     hasher: RandomState,
-    /// By the hash of the contract and the action.
+    /// By the hash of each call's contract and action.
     profiles: IndexMap<u64, Arc<ActionProfile>, RandomState>,
 }
 
 impl KeyPredictor {
     fn hash_action(&self, transaction: &Transaction) -> u64 {
-        let names = [&transaction.contract, &transaction.action];
-        self.hasher.hash_one(names.map(|name| name.as_bytes()))
+        transaction.iter_calls().fold(0, |hash, call| {
+            (self.hasher).hash_one((hash, call.contract.as_bytes(), call.action.as_bytes()))
+        })
     }
 
     /// Returns a number that no sender can predict.

@@ -52,7 +52,7 @@ pub fn read_sponsored_usage(
 ) -> Result<UsageWindow, LocalFault> {
     let stored = read_record(state, &state_key::sponsored_usage(sponsor_name, player))?;
     Ok(UsageWindow {
-        allowance_us: (sponsor.sponsorship).map_or(0, |offer| offer.player_allowance_us),
+        allowance_us: (sponsor.sponsorship.as_ref()).map_or(0, |offer| offer.player_allowance_us),
         ..stored.unwrap_or_default()
     })
 }

@@ -190,6 +190,7 @@ fn check_result(recorded: &Receipt, replayed: &Receipt) -> Result<(), InvalidRec
     match find_differing_field!(
         recorded,
         replayed,
+        Receipt without inputs,
         [
             error_code,
             fuel,
@@ -201,7 +202,9 @@ fn check_result(recorded: &Receipt, replayed: &Receipt) -> Result<(), InvalidRec
             cold_key_count,
             failed_calls,
             calls,
-            has_overdraft
+            has_overdraft,
+            leading_results,
+            failed_call_index
         ]
     ) {
         Some((field, recorded, replayed)) => Err(InvalidReceipt::ResultMismatch {

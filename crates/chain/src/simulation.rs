@@ -3,8 +3,8 @@
 use meterchain_metering::{FuelBand, Recorder, RecorderConfig, TimeRange, TrialLimit, Watchdog};
 use meterchain_platform::Clocks;
 use meterchain_types::{
-    Account, Authorization, ErrorCode, Hash, Input, LocalFault, PublicKey, Receipt, Refusal, Rules,
-    SLOT_DURATION_US, Signature, SignedTransaction, Transaction, Version, get_slot,
+    Account, Authorization, ErrorCode, Hash, Input, KeyScheme, LocalFault, Receipt, Refusal, Rules,
+    SLOT_DURATION_US, SignedTransaction, Transaction, get_slot,
 };
 use meterchain_vm::LogEntry;
 
@@ -138,14 +138,16 @@ impl Chain {
         clocks: Clocks,
         seed: Hash,
     ) -> Result<Result<Simulation, Refusal>, LocalFault> {
-        self.simulate_until_cancelled(head, transaction, clocks, seed, &|| false)
+        self.simulate_until_cancelled(head, transaction, &[], clocks, seed, &|| false)
     }
 
     /// Like [`Self::simulate`], but ends the run as `time_exceeded` once `is_cancelled` is true.
+    /// Unless `authorizations` is empty, its schemes and sizes are billed in place of a guess.
     pub fn simulate_until_cancelled(
         &self,
         head: &ChainState,
         transaction: &Transaction,
+        authorizations: &[Authorization],
         clocks: Clocks,
         seed: Hash,
         is_cancelled: &dyn Fn() -> bool,
@@ -157,12 +159,16 @@ impl Chain {
             }));
         };
         let rules = head.epoch.get_rules()?;
+        let authorizations = match authorizations {
+            [] => create_placeholders(transaction, &sender),
+            _ => authorizations.to_vec(),
+        };
         let sign_with_limit = |max_cpu_us| {
             let transaction = Transaction {
                 max_cpu_us,
                 ..transaction.clone()
             };
-            attach_placeholder_signatures(transaction, &sender)
+            SignedTransaction::new(transaction, authorizations.clone())
         };
         let requested = sign_with_limit(transaction.max_cpu_us);
         let has_limit = transaction.max_cpu_us != 0;
@@ -175,10 +181,7 @@ impl Chain {
             return Ok(Err(refusal));
         }
         let Some(windows) = PayerWindows::read(rules, &head.state, transaction, &sender)? else {
-            return Ok(Err(Refusal::NotSponsored {
-                sponsor: transaction.get_payer(),
-                contract: transaction.contract,
-            }));
+            return head.describe_missing_offer(transaction).map(Err);
         };
         let (height, slot) = (
             head.header.height.saturating_add(1),
@@ -264,12 +267,17 @@ impl Chain {
     }
 }
 
-/// Gives `transaction` the size, and so the fuel, that it has once `sender` signs it.
-fn attach_placeholder_signatures(transaction: Transaction, sender: &Account) -> SignedTransaction {
-    let placeholder = Authorization {
-        scheme: Version,
-        public_key: PublicKey::ZERO,
-        signature: Signature::ZERO,
+/// Returns authorizations with the size and the price that those of `sender` will have. It assumes
+/// passkeys only if no other key can sign `transaction`.
+fn create_placeholders(transaction: &Transaction, sender: &Account) -> Vec<Authorization> {
+    let needs_passkey = (sender.keys.iter())
+        .filter(|key| {
+            (key.get_calls()).is_none_or(|calls| calls.find_excluded_call(transaction).is_none())
+        })
+        .all(|key| key.public_key.is_passkey());
+    let scheme = match needs_passkey {
+        true => KeyScheme::PasskeyEven,
+        false => KeyScheme::Ed25519,
     };
-    SignedTransaction::new(transaction, vec![placeholder; sender.threshold.into()])
+    vec![Authorization::create_placeholder(scheme); sender.threshold.into()]
 }

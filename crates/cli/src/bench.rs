@@ -296,7 +296,7 @@ fn load_keyed_accounts(
     let find_seed = |row: &AccountRow| {
         let seed = (row
             .public_key
-            .and_then(|key| seeds.get(&key.unverified_key)))
+            .and_then(|key| seeds.get(&key.unverified_key.to_ed25519()?)))
         .with_context(|| format!("no --key-file has the key of account {}", row.name))?;
         Ok((row.name, *seed))
     };

@@ -1,7 +1,7 @@
 //! The commands for roles, bans, pauses, draw limits and sponsorships.
 
 use anyhow::ensure;
-use meterchain_types::{Name, Role, Rules, Sponsorship, SystemAction};
+use meterchain_types::{CallScope, Name, Role, ScopeEntry, Sponsorship, SystemAction};
 
 use crate::output::Output;
 use crate::preflight::replaced_state::attach_account_base;
@@ -22,14 +22,17 @@ pub enum AccountRightsCommand {
     Ban(DelegatedTarget),
     /// Lifts a ban; the operator or an account with the right signs
     Unban(DelegatedTarget),
-    /// Pays for other accounts' calls of one contract, and for their sessions with it; the account signs
+    /// Pays for other accounts' calls of some contracts, and for their sessions with those; the account signs
     Sponsor {
         /// How much CPU each player may use per 24 hours
         #[arg(long, value_name = "N")]
         player_allowance_us: u64,
-        /// The contract [default: the account's own]
-        #[arg(long, value_name = "NAME")]
-        contract: Option<Name>,
+        /// What it pays for; repeat it, or separate the entries with commas [default: the account's own contract]
+        #[arg(long = "contract", value_name = "NAME[:ACTION]", value_delimiter = ',')]
+        calls: Vec<ScopeEntry>,
+        /// Allows leaving out something that the present offer pays for
+        #[arg(long)]
+        replace: bool,
         #[command(flatten)]
         target: Target,
     },
@@ -58,11 +61,14 @@ pub enum PauseCommand {
 #[derive(clap::Args)]
 pub struct Rights {
     /// Allows `account create` with an allowance of up to N microseconds
-    #[arg(long, value_name = "N", required_unless_present_any = ["recover_accounts", "ban", "pause"])]
+    #[arg(long, value_name = "N", required_unless_present_any = ["recover_accounts", "raise_allowances", "ban", "pause"])]
     create_accounts: Option<u64>,
     /// Allows `account recover` for players with an allowance of up to N microseconds
     #[arg(long, value_name = "N")]
     recover_accounts: Option<u64>,
+    /// Allows `account set-allowance` to raise a player's allowance to at most N microseconds
+    #[arg(long, value_name = "N")]
+    raise_allowances: Option<u64>,
     /// Allows `account ban` and `account unban`
     #[arg(long)]
     ban: bool,
@@ -96,27 +102,27 @@ impl Target {
         &self,
         sender: Name,
         action: SystemAction,
+        keeps_offer: bool,
         output: Output,
     ) -> anyhow::Result<()> {
         let network = self.submit.network.connect().await?;
-        let version = network.client.get_chain().await?.protocol_version;
-        ensure!(
-            Rules::find(version).is_none_or(|rules| action.exists_under(rules)),
-            "protocol version {version} has no action {} with these arguments; upgrade the chain with `meterchain epoch schedule --protocol-version`",
-            action.name()
-        );
+        network.check_action_exists(&action).await?;
         // The base comes first, so that the chain notices an offer that follows the check.
         let call = attach_account_base(&network, Call::system(sender, &action)).await?;
         if let SystemAction::SetSponsorship {
             sponsorship: Some(offer),
         } = action
+            && keeps_offer
             && let Some(current) = network.get_account(sender).await?.sponsorship
         {
             ensure!(
-                current.contract == offer.contract,
-                "{sender} sponsors {}, and an account has one offer; sponsor {} with another account, or run `meterchain account end-sponsorship {sender}` first",
-                current.contract,
-                offer.contract
+                current
+                    .calls
+                    .entries()
+                    .iter()
+                    .all(|entry| offer.calls.includes(entry)),
+                "{sender} sponsors {}, and an account has one offer; list that with --contract too, or pass --replace to stop paying for it",
+                current.calls
             );
         }
         (self.submit)
@@ -133,16 +139,22 @@ impl AccountRightsCommand {
         };
         let (target, sender, action) = match &self {
             Self::SetRole { rights, target } => {
-                let limits_us = rights.create_accounts.zip(rights.recover_accounts);
+                let limits_us = [
+                    rights.create_accounts,
+                    rights.recover_accounts,
+                    rights.raise_allowances,
+                ];
+                let mut limits_us = limits_us.into_iter().flatten();
+                let max_allowance_us = limits_us.next().unwrap_or(0);
                 ensure!(
-                    limits_us.is_none_or(|(create_us, recover_us)| create_us == recover_us),
-                    "a role has one limit, so --create-accounts and --recover-accounts must be equal"
+                    limits_us.all(|limit_us| limit_us == max_allowance_us),
+                    "a role has one limit, so --create-accounts, --recover-accounts and --raise-allowances must be equal"
                 );
                 let role = Role {
                     can_recover: rights.recover_accounts.is_some(),
                     can_create_accounts: rights.create_accounts.is_some(),
-                    max_allowance_us: (rights.create_accounts.or(rights.recover_accounts))
-                        .unwrap_or(0),
+                    can_raise_allowances: rights.raise_allowances.is_some(),
+                    max_allowance_us,
                     can_ban: rights.ban,
                     can_pause: rights.pause,
                     actions_per_day: rights.actions_per_day,
@@ -160,11 +172,15 @@ impl AccountRightsCommand {
             }
             Self::Sponsor {
                 player_allowance_us,
-                contract,
+                calls,
                 target,
+                ..
             } => {
                 let sponsorship = Some(Sponsorship {
-                    contract: contract.unwrap_or(target.name),
+                    calls: match calls.is_empty() {
+                        true => target.name.into(),
+                        false => CallScope::new(calls.clone())?,
+                    },
                     player_allowance_us: *player_allowance_us,
                 });
                 (
@@ -179,7 +195,10 @@ impl AccountRightsCommand {
                 SystemAction::SetSponsorship { sponsorship: None },
             ),
         };
-        target.send_action(sender, action, output).await
+        let keeps_offer = matches!(self, Self::Sponsor { replace: false, .. });
+        target
+            .send_action(sender, action, keeps_offer, output)
+            .await
     }
 }
 
@@ -202,6 +221,6 @@ impl PauseCommand {
                 )
             }
         };
-        target.send_action(sender, action, output).await
+        target.send_action(sender, action, false, output).await
     }
 }

@@ -142,7 +142,7 @@ impl EpochChanges {
             .map(|path| ProducerRecord::load(path))
             .collect::<Result<_, _>>()?;
         for producer in added.iter().filter(|_| !chain.is_devnet) {
-            meterchain_server::check_key_is_private(producer.name, &producer.public_key)?;
+            meterchain_server::check_key_is_private(producer.name, &producer.public_key.into())?;
         }
         for producer in added {
             match producers.iter_mut().find(|old| old.name == producer.name) {

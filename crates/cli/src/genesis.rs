@@ -9,7 +9,7 @@ use meterchain_platform::{SystemClock, WallClock};
 use meterchain_server::{check_key_is_private, load_genesis, write_key_file};
 use meterchain_types::{
     AccountKey, Genesis, GenesisAccount, GenesisContract, GenesisItem, Name, PROTOCOL_VERSION,
-    Parameters, PublicKey, Version, WINDOW_SLOTS, get_slot,
+    Parameters, PlayerKey, Version, WINDOW_SLOTS, get_slot,
 };
 use rayon::prelude::*;
 use serde_json::json;
@@ -129,9 +129,12 @@ fn check_all_keys(genesis: &Genesis) -> anyhow::Result<usize> {
         .into_iter()
         .flat_map(|account| &account.keys)
         .map(|key| key.public_key);
-    let producer_keys = genesis.producers.iter().map(|producer| producer.public_key);
+    let producer_keys = genesis
+        .producers
+        .iter()
+        .map(|producer| producer.public_key.into());
     let known_keys = Vec::from_iter(operator_keys.chain(producer_keys));
-    let check_key = |owner: Name, key: &PublicKey| {
+    let check_key = |owner: Name, key: &PlayerKey| {
         if genesis.is_devnet {
             return Ok(());
         }
@@ -140,8 +143,8 @@ fn check_all_keys(genesis: &Genesis) -> anyhow::Result<usize> {
             .with_context(|| format!("a key of {owner}"))
     };
     (genesis.producers.iter())
-        .try_for_each(|producer| check_key(producer.name, &producer.public_key))?;
-    let check_batch = |batch: &mut Vec<(Name, PublicKey)>| {
+        .try_for_each(|producer| check_key(producer.name, &producer.public_key.into()))?;
+    let check_batch = |batch: &mut Vec<(Name, PlayerKey)>| {
         (batch.par_drain(..)).try_for_each(|(owner, key)| check_key(owner, &key))
     };
     let (mut batch, mut account_count) = (Vec::new(), 0);

@@ -11,7 +11,9 @@ use meterchain_client::{AccountInfo, Client, ClientError, NodeClient, NodeStatus
 use meterchain_crypto::{SecretKey, derive_devnet_key};
 use meterchain_devnet::{ARCADE_CODE, Devnet};
 use meterchain_server::{load_genesis, read_key_file};
-use meterchain_types::{AccountKey, Hash, Name, Rules, SignedTransaction, Transaction};
+use meterchain_types::{
+    AccountKey, Hash, Name, Rules, SignedTransaction, SystemAction, Transaction,
+};
 use serde_json::Value;
 
 /// Selects the chain that a command talks to.
@@ -153,6 +155,20 @@ impl Network {
             .find_account(name)
             .await?
             .with_context(|| format!("account {name} does not exist"))
+    }
+
+    /// Fails if the chain's protocol version lacks `action`, or a kind of key, scope or right in it.
+    pub async fn check_action_exists(&self, action: &SystemAction) -> anyhow::Result<()> {
+        if action.exists_under(Rules::V1) {
+            return Ok(());
+        }
+        let version = self.client.get_chain().await?.protocol_version;
+        ensure!(
+            Rules::find(version).is_none_or(|rules| action.exists_under(rules)),
+            "protocol version {version} has no action {} with these arguments; upgrade the chain with `meterchain epoch schedule --protocol-version`",
+            action.name()
+        );
+        Ok(())
     }
 
     /// Returns whether a transaction can name the ABI fingerprint of its arguments, with which the

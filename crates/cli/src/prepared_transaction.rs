@@ -207,14 +207,10 @@ impl PreparedTransaction {
         if !is_repeated {
             verdict?;
         }
-        let authorizations =
-            self.signatures
-                .into_iter()
-                .map(|(public_key, signature)| Authorization {
-                    scheme: Version,
-                    public_key,
-                    signature,
-                });
+        let authorizations = self
+            .signatures
+            .into_iter()
+            .map(|(public_key, signature)| Authorization::from_ed25519(public_key, signature));
         submit_transaction(
             client,
             SignedTransaction::new(self.body, authorizations.collect()),
@@ -334,6 +330,7 @@ impl PreparedTransaction {
                 sponsor,
                 abi_fingerprint,
                 incarnation,
+                ..Default::default()
             },
         };
         for (public_key, signature) in &signatures {

@@ -7,8 +7,8 @@ use anyhow::{Context, ensure};
 use bech32::primitives::decode::CheckedHrpstring;
 use bech32::{Bech32m, Hrp};
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use meterchain_crypto::{ProducerKeys, SecretKey, verify_signature};
-use meterchain_types::{Hash, Name, Producer, PublicKey, SeedKey, Signature, encode};
+use meterchain_crypto::{ProducerKeys, SecretKey, is_valid_passkey, verify_signature};
+use meterchain_types::{Hash, Name, PlayerKey, Producer, PublicKey, SeedKey, Signature, encode};
 use serde::{Deserialize, Serialize};
 
 const BECH32_PREFIX: Hrp = Hrp::parse_unchecked("mcpk");
@@ -27,18 +27,19 @@ pub fn has_secret_key(public_key: &PublicKey) -> bool {
 }
 
 /// The message omits the value, which can be a secret.
-pub fn check_point(public_key: &PublicKey) -> anyhow::Result<()> {
+pub fn check_point(public_key: &PlayerKey) -> anyhow::Result<()> {
     ensure!(
-        has_secret_key(public_key),
+        (public_key.to_ed25519())
+            .map_or_else(|| is_valid_passkey(public_key), |key| has_secret_key(&key)),
         "the value that starts with {} is not a public key: it is mistyped, or it is a secret key; `meterchain key show FILE` prints the public key",
-        hex::encode(&public_key.0[..2])
+        hex::encode(&public_key.to_bytes()[..2])
     );
     Ok(())
 }
 
 /// Fails if `value` is the secret key of one of `known_keys`.
-pub fn check_not_secret(value: &PublicKey, known_keys: &[PublicKey]) -> anyhow::Result<()> {
-    let derived_key = SecretKey::from_seed(value.0).public_key();
+pub fn check_not_secret(value: &PlayerKey, known_keys: &[PlayerKey]) -> anyhow::Result<()> {
+    let derived_key = SecretKey::from_seed(value.id.0).public_key().into();
     ensure!(
         !known_keys.contains(&derived_key),
         "a value given as a public key is the secret key of {derived_key}"
@@ -96,16 +97,20 @@ enum KeyCheck {
 /// A public key in an option or in an account list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct KeyText {
-    pub unverified_key: PublicKey,
+    pub unverified_key: PlayerKey,
     check: KeyCheck,
 }
 
 impl KeyText {
     /// Returns a text of `public_key` in which [`Self::verify`] detects a mistyped character.
-    pub fn new(public_key: PublicKey) -> Self {
+    pub fn new(public_key: impl Into<PlayerKey>) -> Self {
+        let public_key = public_key.into();
         Self {
             unverified_key: public_key,
-            check: match has_checksum(&public_key) {
+            check: match public_key
+                .to_ed25519()
+                .is_some_and(|key| has_checksum(&key))
+            {
                 true => KeyCheck::Generated,
                 false => KeyCheck::Bech32,
             },
@@ -115,24 +120,28 @@ impl KeyText {
     pub fn with_proof(key: &SecretKey) -> Self {
         let public_key = key.public_key();
         Self {
-            unverified_key: public_key,
+            unverified_key: public_key.into(),
             check: KeyCheck::Proof(key.sign(&compute_key_message(&public_key))),
         }
     }
 
     /// Returns the key if it is a valid point and passes its check.
-    pub fn verify(&self) -> anyhow::Result<PublicKey> {
+    pub fn verify(&self) -> anyhow::Result<PlayerKey> {
         let key = self.unverified_key;
         check_point(&key)?;
-        let start = hex::encode(&key.0[..2]);
+        let start = hex::encode(&key.to_bytes()[..2]);
         match self.check {
             KeyCheck::Bech32 | KeyCheck::Unchecked => {}
             KeyCheck::Generated => ensure!(
-                has_checksum(&key),
+                key.to_ed25519().is_some_and(|key| has_checksum(&key)),
                 "the public key that starts with {start} has no checksum: it is mistyped, or it is not from `meterchain key generate`; pass the text {BECH32_PREFIX}1… that `meterchain key show FILE` or the game page shows, or KEY:PROOF with a proof of possession; a program that generated the key can write {UNCHECKED_PREFIX}KEY"
             ),
             KeyCheck::Proof(proof) => ensure!(
-                verify_signature(&key, &compute_key_message(&key), &proof),
+                key.to_ed25519().is_some_and(|key| verify_signature(
+                    &key,
+                    &compute_key_message(&key),
+                    &proof
+                )),
                 "the proof of the public key that starts with {start} does not verify; the key or the proof is mistyped"
             ),
         }
@@ -140,7 +149,7 @@ impl KeyText {
     }
 
     /// Like [`Self::verify`], but refuses `hex:`, because nobody can correct the operator's keys.
-    pub fn verify_for_operator(&self) -> anyhow::Result<PublicKey> {
+    pub fn verify_for_operator(&self) -> anyhow::Result<PlayerKey> {
         ensure!(
             self.check != KeyCheck::Unchecked,
             "a key of the operator cannot start with {UNCHECKED_PREFIX}; pass the text that `meterchain key show FILE` prints"
@@ -159,14 +168,14 @@ impl FromStr for KeyText {
     fn from_str(text: &str) -> anyhow::Result<Self> {
         let text = text.trim().to_ascii_lowercase();
         if text.starts_with(BECH32_PREFIX.as_str()) {
-            let bytes = CheckedHrpstring::new::<Bech32m>(&text)
+            let key = CheckedHrpstring::new::<Bech32m>(&text)
                 .ok()
                 .filter(|decoded| decoded.hrp() == BECH32_PREFIX)
-                .and_then(|decoded| Vec::from_iter(decoded.byte_iter()).try_into().ok());
+                .and_then(|decoded| {
+                    PlayerKey::from_bytes(&Vec::from_iter(decoded.byte_iter())).ok()
+                });
             return Ok(Self {
-                unverified_key: PublicKey(
-                    bytes.context("the key is mistyped: its checksum does not match")?,
-                ),
+                unverified_key: key.context("the key is mistyped: its checksum does not match")?,
                 check: KeyCheck::Bech32,
             });
         }
@@ -192,7 +201,7 @@ impl fmt::Display for KeyText {
         let key = self.unverified_key;
         match self.check {
             KeyCheck::Bech32 => {
-                bech32::encode_to_fmt::<Bech32m, _>(formatter, BECH32_PREFIX, &key.0)
+                bech32::encode_to_fmt::<Bech32m, _>(formatter, BECH32_PREFIX, &key.to_bytes())
                     .map_err(|_| fmt::Error)
             }
             KeyCheck::Generated => key.fmt(formatter),
@@ -300,12 +309,14 @@ mod tests {
         let mut values = (0..=u8::MAX).map(|byte| PublicKey([byte; 32]));
         let secret = values.find(has_secret_key).unwrap();
         let public_key = SecretKey::from_seed(secret.0).public_key();
+        let (secret, public_key) = (secret.into(), public_key.into());
         assert!(check_not_secret(&secret, &[public_key]).is_err());
         check_not_secret(&public_key, &[public_key]).unwrap();
     }
 
     fn verify_text(text: &str) -> anyhow::Result<PublicKey> {
-        text.parse::<KeyText>()?.verify()
+        let key = text.parse::<KeyText>()?.verify()?;
+        Ok(key.to_ed25519().unwrap())
     }
 
     #[test]
@@ -336,7 +347,7 @@ mod tests {
     fn unchecked_key_is_accepted_except_for_the_operator() {
         let key = meterchain_crypto::derive_devnet_key("ann").public_key();
         let text: KeyText = format!("hex:{key}").parse().unwrap();
-        assert_eq!(text.verify().unwrap(), key);
+        assert_eq!(text.verify().unwrap(), key.into());
         text.verify_for_operator().unwrap_err();
     }
 }

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use anyhow::bail;
 use meterchain_client::{Client, DEFAULT_LIFETIME_SLOTS, Simulation, encode_transaction};
 use meterchain_types::{
-    Authorization, Name, PublicKey, Signature, SignedTransaction, SystemAction, Transaction,
-    TransactionOptions, Version,
+    Authorization, KeyScheme, Name, SignedTransaction, SystemAction, Transaction,
+    TransactionOptions,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -49,7 +49,7 @@ impl Call {
             contract: transaction.contract,
             action: transaction.action,
             args: transaction.args.clone(),
-            options: transaction.options,
+            options: transaction.options.clone(),
         }
     }
 
@@ -81,18 +81,14 @@ impl Call {
             salt: rand::random(),
             options: TransactionOptions {
                 incarnation: client.get_transaction_incarnation(),
-                ..self.options
+                ..self.options.clone()
             },
         }
     }
 
     pub async fn simulate<T: DeserializeOwned>(&self, client: &Client) -> anyhow::Result<T> {
         // A `max_cpu_us` of 0 selects the chain's maximum, and a simulation checks no signature.
-        let placeholder = Authorization {
-            scheme: Version,
-            public_key: PublicKey::ZERO,
-            signature: Signature::ZERO,
-        };
+        let placeholder = Authorization::create_placeholder(KeyScheme::Ed25519);
         let transaction =
             SignedTransaction::new(self.to_transaction(client, 0, 0), vec![placeholder]);
         Ok(client

@@ -1,8 +1,9 @@
-//! Keys, Ed25519 signatures under ZIP-215, seed proofs and finality certificates.
+//! Keys, Ed25519 signatures under ZIP-215, passkeys, seed proofs and finality certificates.
 
 mod batch;
 mod certificate;
 mod finality;
+mod passkey;
 mod producer_keys;
 mod signing;
 mod verifier;
@@ -13,8 +14,11 @@ pub use certificate::{
     sign_certificate, verify_certificate,
 };
 pub use finality::{HeaderError, verify_header};
+pub use passkey::is_valid_passkey;
 pub use producer_keys::{
     ProducerKeys, derive_devnet_producer_keys, has_valid_keys, verify_seed_proof,
 };
-pub use signing::{SecretKey, derive_devnet_key, sign_transaction, verify_signature};
+pub use signing::{
+    SecretKey, derive_devnet_key, sign_transaction, verify_authorization, verify_signature,
+};
 pub use verifier::TransactionVerifier;

@@ -1,9 +1,9 @@
 //! Ed25519 keys and single signatures.
 
 use ed25519_zebra::{SigningKey, VerificationKey};
-use meterchain_types::{
-    Authorization, Hash, PublicKey, Signature, SignedTransaction, Transaction, Version,
-};
+use meterchain_types::{Authorization, Hash, PublicKey, Signature, SignedTransaction, Transaction};
+
+use crate::passkey::verify_assertion;
 
 /// An Ed25519 signing key. Its `Debug` output shows only the public key.
 #[derive(Clone)]
@@ -47,6 +47,16 @@ pub fn verify_signature(public_key: &PublicKey, message: &Hash, signature: &Sign
         .is_ok()
 }
 
+/// Returns whether `authorization` is valid for `message` under the scheme of its key.
+pub fn verify_authorization(authorization: &Authorization, message: &Hash) -> bool {
+    let (public_key, signature) = (&authorization.public_key, &authorization.signature);
+    match (public_key.to_ed25519(), &authorization.assertion) {
+        (Some(public_key), None) => verify_signature(&public_key, message, signature),
+        (None, Some(assertion)) => verify_assertion(public_key, message, signature, assertion),
+        _ => false,
+    }
+}
+
 /// Signs `transaction` for the chain `chain_id` with each of `keys`.
 pub fn sign_transaction(
     chain_id: &Hash,
@@ -54,11 +64,8 @@ pub fn sign_transaction(
     keys: &[&SecretKey],
 ) -> SignedTransaction {
     let message = transaction.compute_signing_message(chain_id);
-    let authorize = |key: &&SecretKey| Authorization {
-        scheme: Version,
-        public_key: key.public_key(),
-        signature: key.sign(&message),
-    };
+    let authorize =
+        |key: &&SecretKey| Authorization::from_ed25519(key.public_key(), key.sign(&message));
     SignedTransaction::new(transaction, keys.iter().map(authorize).collect())
 }
 

@@ -6,6 +6,7 @@ use meterchain_platform::WorkerPool;
 use meterchain_types::{Hash, SignedTransaction};
 
 use crate::batch::{KeyCaches, SignatureBackend, verify_batch};
+use crate::verify_authorization;
 
 /// A smaller batch is not split across threads, because its fixed cost would dominate.
 const MIN_BATCH_SIZE: usize = 128;
@@ -70,8 +71,41 @@ impl TransactionVerifier {
     }
 
     /// Returns for each transaction whether it has at least one signature and all of its
-    /// signatures pass [`verify_signature`](crate::verify_signature).
+    /// signatures pass [`verify_authorization`].
     pub fn verify(&self, transactions: &[&SignedTransaction]) -> Vec<bool> {
+        let has_passkey = |transaction: &&SignedTransaction| transaction.count_passkeys() > 0;
+        if !transactions.iter().any(has_passkey) {
+            return self.verify_in_batches(transactions);
+        }
+        let (single, batched): (Vec<_>, Vec<_>) =
+            transactions.iter().copied().partition(has_passkey);
+        let mut verdicts = [
+            self.verify_in_batches(&batched),
+            self.verify_singly(&single),
+        ]
+        .map(Vec::into_iter);
+        (transactions.iter())
+            .map(|transaction| verdicts[usize::from(has_passkey(transaction))].next() == Some(true))
+            .collect()
+    }
+
+    /// ECDSA has no batch equation, and even a few of its signatures are worth a thread.
+    fn verify_singly(&self, transactions: &[&SignedTransaction]) -> Vec<bool> {
+        let verify_transaction = |transaction: &&SignedTransaction| {
+            let message = transaction.compute_signing_message(&self.chain_id);
+            (transaction.authorizations().iter())
+                .all(|authorization| verify_authorization(authorization, &message))
+        };
+        let chunks = transactions.chunks(transactions.len().div_ceil(self.thread_count));
+        (self.workers)
+            .map(chunks, |chunk| {
+                Vec::from_iter(chunk.iter().map(verify_transaction))
+            })
+            .concat()
+    }
+
+    /// Every key of `transactions` must be an Ed25519 key.
+    fn verify_in_batches(&self, transactions: &[&SignedTransaction]) -> Vec<bool> {
         let thread_count = (transactions.len() / MIN_BATCH_SIZE).clamp(1, self.thread_count);
         let batch_count = transactions
             .len()

@@ -214,16 +214,17 @@ impl Entries {
 
     /// Returns whether a pending transaction or its spare copy has the body and the keys of `transaction`.
     pub fn contains_copy(&self, transaction: &SignedTransaction) -> bool {
-        let is_equal = |max_cpu_us, options, authorizations: &[Authorization]| {
-            let get_key = |authorization: &Authorization| authorization.public_key;
-            (max_cpu_us, options) == (transaction.max_cpu_us, transaction.options)
-                && (authorizations.iter().map(get_key))
-                    .eq(transaction.authorizations().iter().map(get_key))
-        };
+        let is_equal =
+            |max_cpu_us, options: &TransactionOptions, authorizations: &[Authorization]| {
+                let get_key = |authorization: &Authorization| authorization.public_key;
+                (max_cpu_us, options) == (transaction.max_cpu_us, &transaction.options)
+                    && (authorizations.iter().map(get_key))
+                        .eq(transaction.authorizations().iter().map(get_key))
+            };
         self.get_pending(&transaction.id()).is_some_and(|entry| {
-            is_equal(entry.max_cpu_us, entry.options, entry.authorizations())
+            is_equal(entry.max_cpu_us, &entry.options, entry.authorizations())
                 || (self.spare_copies.get(&entry.id())).is_some_and(|spare| {
-                    is_equal(spare.max_cpu_us, spare.options, &spare.authorizations)
+                    is_equal(spare.max_cpu_us, &spare.options, &spare.authorizations)
                 })
         })
     }
@@ -232,7 +233,7 @@ impl Entries {
     pub fn set_spare_copy(&mut self, transaction: &SignedTransaction) {
         let spare = SpareCopy {
             max_cpu_us: transaction.max_cpu_us,
-            options: transaction.options,
+            options: transaction.options.clone(),
             authorizations: transaction.authorizations().to_vec(),
         };
         self.spare_copies.insert(transaction.id(), spare);
@@ -242,7 +243,7 @@ impl Entries {
         let spare = self.spare_copies.get(id)?;
         let body = Transaction {
             max_cpu_us: spare.max_cpu_us,
-            options: spare.options,
+            options: spare.options.clone(),
             ..self.get_pending(id)?.body().clone()
         };
         Some(SignedTransaction::new(body, spare.authorizations.clone()))

@@ -1,6 +1,6 @@
 //! Accounts and proofs.
 
-use meterchain_types::{AccountKey, Hash, Name, PublicKey, Role, Sponsorship, decimal};
+use meterchain_types::{AccountKey, Hash, Name, PlayerKeyId, Role, Sponsorship, decimal};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use utoipa::ToSchema;
@@ -48,7 +48,7 @@ pub struct AccountInfo {
     pub restriction_counts: [u64; 6],
     /// The latest 32 keys that were removed since protocol version 4, newest first.
     #[schema(value_type = Vec<schema::Hash>)]
-    pub revoked_keys: Vec<PublicKey>,
+    pub revoked_keys: Vec<PlayerKeyId>,
     /// The rights that the operator has delegated to the account.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]

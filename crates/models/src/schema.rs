@@ -51,10 +51,20 @@ pub enum Outcome {
     Rejected,
 }
 
+/// An Ed25519 key, or a passkey as a compressed P-256 point.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[schema(pattern = "^(0[23])?[0-9a-fA-F]{64}$")]
+pub struct PlayerKey(String);
+
+/// `contract` for all of its actions, or `contract:action`.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[schema(pattern = "^[a-z0-9][a-z0-9_.-]{0,31}(:[a-z0-9][a-z0-9_.-]{0,31})?$")]
+pub struct ScopeEntry(String);
+
 /// One of an account's keys.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct AccountKey {
-    pub public_key: Hash,
+    pub public_key: PlayerKey,
     pub scope: KeyScope,
 }
 
@@ -67,10 +77,15 @@ pub enum KeyScope {
     Session(Session),
 }
 
-/// The actions of one contract, for a limited time.
+/// Some calls, for a limited time.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Session {
-    pub contract: Name,
+    /// Present if the scope is one whole contract.
+    #[schema(nullable = false)]
+    pub contract: Option<Name>,
+    /// Present for any other scope.
+    #[schema(nullable = false)]
+    pub calls: Option<Vec<ScopeEntry>>,
     pub expiry_slot: u64,
 }
 
@@ -79,6 +94,9 @@ pub struct Session {
 pub struct Role {
     pub can_create_accounts: bool,
     pub can_recover: bool,
+    /// Absent unless it is true.
+    #[schema(nullable = false)]
+    pub can_raise_allowances: Option<bool>,
     pub max_allowance_us: Decimal,
     pub can_ban: bool,
     pub can_pause: bool,
@@ -88,7 +106,12 @@ pub struct Role {
 /// An account's offer to pay for other accounts' calls.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Sponsorship {
-    pub contract: Name,
+    /// Present if the scope is one whole contract.
+    #[schema(nullable = false)]
+    pub contract: Option<Name>,
+    /// Present for any other scope.
+    #[schema(nullable = false)]
+    pub calls: Option<Vec<ScopeEntry>>,
     pub player_allowance_us: Decimal,
 }
 

@@ -6,26 +6,26 @@ use std::sync::LazyLock;
 use anyhow::{Context, bail, ensure};
 use meterchain_crypto::{SecretKey, derive_devnet_key};
 use meterchain_node::NodeConfig;
-use meterchain_types::{Genesis, Name, PublicKey};
+use meterchain_types::{Genesis, Name, PlayerKey, PublicKey};
 
 use crate::files::read_key_file;
 use crate::network_keys::read_network_keys;
 
 /// The keys that someone is likely to copy from a devnet under another name.
-static COMMON_DEVNET_KEYS: LazyLock<BTreeMap<PublicKey, String>> = LazyLock::new(|| {
+static COMMON_DEVNET_KEYS: LazyLock<BTreeMap<PlayerKey, String>> = LazyLock::new(|| {
     let numbered = ["p", "s", "player"]
         .into_iter()
         .flat_map(|prefix| (0..128).map(move |index| format!("{prefix}{index}")));
     numbered
         .chain(["operator", "arcade"].map(str::to_owned))
-        .map(|name| (derive_devnet_key(&name).public_key(), name))
+        .map(|name| (derive_devnet_key(&name).public_key().into(), name))
         .collect()
 });
 
 /// Fails if `public_key` is the devnet key of `owner` or of a common devnet name.
-pub fn check_key_is_private(owner: Name, public_key: &PublicKey) -> anyhow::Result<()> {
-    let own_name =
-        (derive_devnet_key(owner.as_str()).public_key() == *public_key).then_some(owner.as_str());
+pub fn check_key_is_private(owner: Name, public_key: &PlayerKey) -> anyhow::Result<()> {
+    let own_name = (PlayerKey::from(derive_devnet_key(owner.as_str()).public_key()) == *public_key)
+        .then_some(owner.as_str());
     match own_name.or(COMMON_DEVNET_KEYS.get(public_key).map(String::as_str)) {
         Some(name) => bail!(
             "a key of {owner} is the devnet key of {name}, which anyone can derive; create one with `meterchain key generate`"
@@ -65,7 +65,7 @@ pub fn check_config(config: &NodeConfig, genesis: &Genesis) -> anyhow::Result<Op
         let producer_keys = genesis
             .producers
             .iter()
-            .map(|producer| (producer.name, producer.public_key));
+            .map(|producer| (producer.name, producer.public_key.into()));
         let operator_keys = genesis
             .accounts
             .iter()
@@ -73,7 +73,7 @@ pub fn check_config(config: &NodeConfig, genesis: &Genesis) -> anyhow::Result<Op
             .flat_map(|account| &account.keys)
             .map(|key| (Name::OPERATOR, key.public_key));
         let own_key = public_key
-            .map(|key| config.name.parse().map(|name| (name, key)))
+            .map(|key| config.name.parse().map(|name| (name, key.into())))
             .transpose()
             .context("a producer's name is invalid")?;
         producer_keys

@@ -44,7 +44,9 @@ impl OperatorKeys {
     pub fn new(keys: &[AccountKey], threshold: u8) -> Self {
         let full_keys = keys.iter().filter(|key| key.scope == KeyScope::Full);
         Self {
-            public_keys: full_keys.map(|key| key.public_key).collect(),
+            public_keys: full_keys
+                .filter_map(|key| key.public_key.to_ed25519())
+                .collect(),
             threshold,
         }
     }
@@ -139,12 +141,9 @@ impl SignedLineage {
     /// Adds the signature of `key`, or replaces it.
     pub fn add_signature(&mut self, key: &SecretKey) {
         let public_key = key.public_key();
-        (self.authorizations).retain(|other| other.public_key != public_key);
-        self.authorizations.push(Authorization {
-            scheme: Version,
-            public_key,
-            signature: key.sign(&self.lineage.compute_signing_message(&self.chain_id)),
-        });
+        (self.authorizations).retain(|other| other.public_key != public_key.into());
+        let signature = key.sign(&self.lineage.compute_signing_message(&self.chain_id));
+        (self.authorizations).push(Authorization::from_ed25519(public_key, signature));
     }
 
     /// Checks that enough distinct keys of `operator` have signed.
@@ -152,7 +151,7 @@ impl SignedLineage {
         let message = self.lineage.compute_signing_message(&self.chain_id);
         let has_signed = |public_key: &&PublicKey| {
             (self.authorizations.iter())
-                .find(|authorization| authorization.public_key == **public_key)
+                .find(|authorization| authorization.public_key == (**public_key).into())
                 .is_some_and(|found| verify_signature(public_key, &message, &found.signature))
         };
         let actual = operator.public_keys.iter().filter(has_signed).count();

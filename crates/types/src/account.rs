@@ -6,46 +6,77 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{create_decode_error, read_extended, write_extended};
-use crate::{Hash, Name, PublicKey, Version, decimal};
+use crate::{CallScope, Hash, Name, PlayerKey, Rules, ScopeEntry, decimal};
 
 /// What a key may authorize.
 #[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
+    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
-#[serde(rename_all = "snake_case", deny_unknown_fields)]
+#[serde(try_from = "KeyScopeJson", into = "KeyScopeJson")]
 pub enum KeyScope {
     /// Any action, together with enough other full keys to reach the account's threshold.
     #[default]
     Full,
-    /// The actions of one contract, for a limited time.
+    /// Some calls, for a limited time.
     Session {
-        /// The only contract that the key may call.
-        contract: Name,
+        /// The only calls that the key may sign.
+        calls: CallScope,
         /// The last slot in which the key is valid.
         expiry_slot: u64,
     },
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+enum KeyScopeJson {
+    Full,
+    Session {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        contract: Option<Name>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        calls: Option<Vec<ScopeEntry>>,
+        expiry_slot: u64,
+    },
+}
+
+impl From<KeyScope> for KeyScopeJson {
+    fn from(scope: KeyScope) -> Self {
+        let KeyScope::Session { calls, expiry_slot } = scope else {
+            return Self::Full;
+        };
+        let (contract, calls) = calls.into_json_fields();
+        Self::Session {
+            contract,
+            calls,
+            expiry_slot,
+        }
+    }
+}
+
+impl TryFrom<KeyScopeJson> for KeyScope {
+    type Error = String;
+
+    fn try_from(json: KeyScopeJson) -> Result<Self, String> {
+        Ok(match json {
+            KeyScopeJson::Full => Self::Full,
+            KeyScopeJson::Session {
+                contract,
+                calls,
+                expiry_slot,
+            } => Self::Session {
+                calls: CallScope::from_json_fields(contract, calls)?,
+                expiry_slot,
+            },
+        })
+    }
+}
+
 /// One of an account's keys.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct AccountKey {
-    /// The signature scheme; 1 is Ed25519.
-    #[serde(skip)]
-    pub scheme: Version<1>,
     /// The key.
-    pub public_key: PublicKey,
+    pub public_key: PlayerKey,
     /// What the key may authorize.
     #[serde(default)]
     pub scope: KeyScope,
@@ -53,12 +84,40 @@ pub struct AccountKey {
 
 impl AccountKey {
     /// Returns `public_key` as a full key.
-    pub fn full(public_key: PublicKey) -> Self {
+    pub fn full(public_key: impl Into<PlayerKey>) -> Self {
         Self {
-            scheme: Version,
-            public_key,
+            public_key: public_key.into(),
             scope: KeyScope::Full,
         }
+    }
+
+    /// Returns `public_key` as a session key for `calls` until `expiry_slot`.
+    pub fn session(
+        public_key: impl Into<PlayerKey>,
+        calls: impl Into<CallScope>,
+        expiry_slot: u64,
+    ) -> Self {
+        let calls = calls.into();
+        Self {
+            public_key: public_key.into(),
+            scope: KeyScope::Session { calls, expiry_slot },
+        }
+    }
+
+    /// Returns the calls of a session key.
+    pub fn get_calls(&self) -> Option<&CallScope> {
+        match &self.scope {
+            KeyScope::Full => None,
+            KeyScope::Session { calls, .. } => Some(calls),
+        }
+    }
+
+    /// Returns whether `rules` have its scheme and its kind of scope.
+    pub fn exists_under(&self, rules: &Rules) -> bool {
+        (rules.passkeys.is_some() || !self.public_key.is_passkey())
+            && self
+                .get_calls()
+                .is_none_or(|calls| calls.exists_under(rules))
     }
 }
 
@@ -83,7 +142,10 @@ pub struct Role {
     /// Whether it may send `set_keys` for a player's account. It needs protocol version 3.
     #[serde(default)]
     pub can_recover: bool,
-    /// The highest allowance of an account that it creates or recovers.
+    /// Whether it may send `set_allowance` to raise a player's. It needs protocol version 5.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub can_raise_allowances: bool,
+    /// The highest allowance that it grants, and that of an account that it recovers.
     #[serde(default, with = "decimal")]
     pub max_allowance_us: u64,
     /// Whether it may send `set_banned`.
@@ -101,6 +163,7 @@ impl Role {
     pub(crate) fn is_subset(&self, other: &Self) -> bool {
         self.can_create_accounts <= other.can_create_accounts
             && self.can_recover <= other.can_recover
+            && self.can_raise_allowances <= other.can_raise_allowances
             && self.max_allowance_us <= other.max_allowance_us
             && self.can_ban <= other.can_ban
             && self.can_pause <= other.can_pause
@@ -111,12 +174,14 @@ impl Role {
 /// The bits of a role's first byte, which protocol version 2 reads as `can_create_accounts`.
 const CAN_CREATE_ACCOUNTS: u8 = 1;
 const CAN_RECOVER: u8 = 2;
+const CAN_RAISE_ALLOWANCES: u8 = 4;
 
 impl BorshSerialize for Role {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let select_flag = |is_set, flag| if is_set { flag } else { 0 };
         let flags = select_flag(self.can_create_accounts, CAN_CREATE_ACCOUNTS)
-            | select_flag(self.can_recover, CAN_RECOVER);
+            | select_flag(self.can_recover, CAN_RECOVER)
+            | select_flag(self.can_raise_allowances, CAN_RAISE_ALLOWANCES);
         let rest = (self.can_ban, self.can_pause, self.actions_per_day);
         BorshSerialize::serialize(&(flags, self.max_allowance_us, rest), writer)
     }
@@ -126,7 +191,7 @@ impl BorshDeserialize for Role {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (flags, max_allowance_us, can_ban, can_pause, actions_per_day): (u8, _, _, _, _) =
             BorshDeserialize::deserialize_reader(reader)?;
-        if flags > CAN_CREATE_ACCOUNTS | CAN_RECOVER {
+        if flags > CAN_CREATE_ACCOUNTS | CAN_RECOVER | CAN_RAISE_ALLOWANCES {
             return Err(create_decode_error(format!(
                 "unsupported role flags {flags}"
             )));
@@ -134,6 +199,7 @@ impl BorshDeserialize for Role {
         Ok(Self {
             can_create_accounts: flags & CAN_CREATE_ACCOUNTS != 0,
             can_recover: flags & CAN_RECOVER != 0,
+            can_raise_allowances: flags & CAN_RAISE_ALLOWANCES != 0,
             max_allowance_us,
             can_ban,
             can_pause,
@@ -152,16 +218,46 @@ pub struct RoleGrant {
 }
 
 /// An account's offer to pay for other accounts' calls.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(try_from = "SponsorshipJson", into = "SponsorshipJson")]
 pub struct Sponsorship {
-    /// The only contract whose actions it pays for.
-    pub contract: Name,
+    /// The only calls that it pays for.
+    pub calls: CallScope,
     /// The allowance of each player's window with this sponsor.
-    #[serde(with = "decimal")]
     pub player_allowance_us: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SponsorshipJson {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    contract: Option<Name>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    calls: Option<Vec<ScopeEntry>>,
+    #[serde(with = "decimal")]
+    player_allowance_us: u64,
+}
+
+impl From<Sponsorship> for SponsorshipJson {
+    fn from(offer: Sponsorship) -> Self {
+        let (contract, calls) = offer.calls.into_json_fields();
+        Self {
+            contract,
+            calls,
+            player_allowance_us: offer.player_allowance_us,
+        }
+    }
+}
+
+impl TryFrom<SponsorshipJson> for Sponsorship {
+    type Error = String;
+
+    fn try_from(json: SponsorshipJson) -> Result<Self, String> {
+        Ok(Self {
+            calls: CallScope::from_json_fields(json.contract, json.calls)?,
+            player_allowance_us: json.player_allowance_us,
+        })
+    }
 }
 
 /// The value under [`state_key::account`](crate::state_key::account).
@@ -191,7 +287,12 @@ impl BorshSerialize for Account {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let limits = (self.window, self.storage_quota_bytes, self.can_deploy);
         let role = self.role.as_deref().copied();
-        let extension = (self.is_banned, self.unpaid_us, role, self.sponsorship);
+        let extension = (
+            self.is_banned,
+            self.unpaid_us,
+            role,
+            self.sponsorship.as_ref(),
+        );
         write_extended(&(limits, self.threshold, &self.keys), &extension, writer)
     }
 }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use crate::{Account, Hash, KeyScope, Name, PublicKey, SystemAction, encode};
+use crate::{Account, Hash, KeyScope, Name, PlayerKeyId, SystemAction, encode};
 
 const MAX_REVOKED_KEYS: usize = 32;
 const SPONSORSHIP_INDEX: usize = 5;
@@ -26,7 +26,7 @@ pub struct AccountRevision {
     /// and sponsorship.
     pub restriction_counts: [u64; 6],
     /// The latest 32 keys that were removed, newest first. A key can occur repeatedly.
-    pub revoked_keys: Vec<PublicKey>,
+    pub revoked_keys: Vec<PlayerKeyId>,
 }
 
 impl SystemAction {
@@ -65,11 +65,11 @@ impl SystemAction {
     ) -> Option<AccountRevision> {
         let removed_keys = (account.keys.iter()).filter(|key| match self {
             Self::SetKeys { keys, .. } => !keys.contains(key),
-            Self::RemoveKey { public_key } => key.public_key == *public_key,
+            Self::RemoveKey { public_key } => key.public_key.id == *public_key,
             _ => false,
         });
         let removes_full_key = removed_keys.clone().any(|key| key.scope == KeyScope::Full);
-        let removed_keys = Vec::from_iter(removed_keys.map(|key| key.public_key));
+        let removed_keys = Vec::from_iter(removed_keys.map(|key| key.public_key.id));
         let count = match self {
             Self::RemoveKey { .. } if !removes_full_key => None,
             Self::Deploy { .. } => Some(&mut revision.deployment_count),
@@ -96,10 +96,10 @@ impl SystemAction {
         Some(revision)
     }
 
-    fn lists_key(&self, public_key: &PublicKey) -> bool {
+    fn lists_key(&self, public_key: &PlayerKeyId) -> bool {
         match self {
             Self::RemoveKey { public_key: key } => key == public_key,
-            _ => (self.get_new_keys().iter()).any(|key| key.public_key == *public_key),
+            _ => (self.get_new_keys().iter()).any(|key| key.public_key.id == *public_key),
         }
     }
 
@@ -154,13 +154,13 @@ impl SystemAction {
             Self::SetDeployPermission { .. } => encode(&account.can_deploy),
             // Other session keys come and go without affecting the change.
             Self::SetKeys { .. } | Self::AddKey { .. } => encode(&Vec::from_iter(
-                (account.keys.iter()).filter(|key| self.lists_key(&key.public_key)),
+                (account.keys.iter()).filter(|key| self.lists_key(&key.public_key.id)),
             )),
             Self::SetRole { .. } => encode(&account.role.as_ref().map(|grant| grant.role)),
             Self::SetBanned { .. } => encode(&account.is_banned),
             Self::SetSponsorship { sponsorship } => encode(&(
-                account.sponsorship,
-                sponsorship.map(|_| revision.revocation_count),
+                &account.sponsorship,
+                sponsorship.as_ref().map(|_| revision.revocation_count),
             )),
             Self::Deploy { .. } => encode(&revision.deployment_count),
             Self::SetPaused { .. } => encode(&revision.pause_count),

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use crate::{Account, AccountKey, KeyScope, Name, PublicKey, SystemAction};
+use crate::{Account, AccountKey, KeyScope, Name, PlayerKeyId, SystemAction};
 
 /// How many keys have a slot of their own.
 const MAX_KEY_SLOTS: usize = 32;
@@ -40,7 +40,7 @@ enum Setting {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 struct KeyChange {
-    public_key: PublicKey,
+    public_key: PlayerKeyId,
     slot: u64,
     /// What the signer of the change observed, at most `slot`.
     observed_slot: u64,
@@ -76,8 +76,8 @@ impl ChangeSlots {
         if action.is_recovery(sender) {
             // A thief must not be able to make a recovery stale, so of the account's own changes
             // only the removal of one of the new keys counts.
-            let is_removed = |public_key: &&PublicKey| {
-                (account.keys.iter()).all(|key| key.public_key != **public_key)
+            let is_removed = |public_key: &&PlayerKeyId| {
+                (account.keys.iter()).all(|key| key.public_key.id != **public_key)
             };
             let removal_slots = named_keys.iter().filter(is_removed);
             return (removal_slots.filter_map(|key| Some(self.find_key_change(key)?.slot)))
@@ -132,7 +132,7 @@ impl ChangeSlots {
                 .flatten()
                 .map(|setting| (setting, slot)),
         );
-        for AccountKey { public_key, .. } in changed_keys {
+        for public_key in changed_keys.iter().map(|key| key.public_key.id) {
             self.keys.retain(|change| change.public_key != public_key);
             let change = KeyChange {
                 public_key,
@@ -147,7 +147,7 @@ impl ChangeSlots {
         }
     }
 
-    fn find_key_change(&self, public_key: &PublicKey) -> Option<&KeyChange> {
+    fn find_key_change(&self, public_key: &PlayerKeyId) -> Option<&KeyChange> {
         (self.keys.iter()).find(|change| change.public_key == *public_key)
     }
 }
@@ -173,16 +173,16 @@ fn get_setting(action: &SystemAction) -> Option<Setting> {
 fn list_changed_keys(action: &SystemAction, account: &Account) -> Vec<AccountKey> {
     let current_keys = account.keys.iter();
     match action {
-        SystemAction::AddKey { key } => vec![*key],
+        SystemAction::AddKey { key } => vec![key.clone()],
         SystemAction::RemoveKey { public_key } => Vec::from_iter(
             current_keys
-                .filter(|key| key.public_key == *public_key)
-                .copied(),
+                .filter(|key| key.public_key.id == *public_key)
+                .cloned(),
         ),
         SystemAction::SetKeys { keys, .. } => {
             let added_keys = keys.iter().filter(|key| !account.keys.contains(key));
             let removed_keys = current_keys.filter(|key| !keys.contains(key));
-            added_keys.chain(removed_keys).copied().collect()
+            added_keys.chain(removed_keys).cloned().collect()
         }
         _ => Vec::new(),
     }

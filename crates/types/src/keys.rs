@@ -4,7 +4,7 @@ use crate::Hash;
 use crate::byte_array::define_byte_array;
 
 define_byte_array!(
-    /// An Ed25519 public key.
+    /// An Ed25519 public key, as a producer has. An account has a [`PlayerKey`](crate::PlayerKey).
     PublicKey, 32
 );
 define_byte_array!(

@@ -14,6 +14,7 @@ mod account_revision;
 mod block;
 mod byte_array;
 mod call;
+mod call_scope;
 mod certificate;
 mod change_slots;
 mod commitment;
@@ -28,6 +29,7 @@ mod hash;
 mod incarnation;
 mod keys;
 mod name;
+mod player_key;
 mod receipt;
 mod refusal;
 mod rules;
@@ -45,6 +47,7 @@ pub use account::{
 pub use account_revision::AccountRevision;
 pub use block::{Block, BlockContext, BlockEntry, BlockHeader, SignedHeader};
 pub use call::{CallId, CallProof, CallReceipt, DeferredCall, OwedCall, OwedCallDigest};
+pub use call_scope::{CallScope, InvalidScope, MAX_SCOPE_ENTRIES, ScopeEntry};
 pub use certificate::{Certificate, FinalBlock};
 pub use change_slots::ChangeSlots;
 pub use commitment::{BodyCommitments, BodyHasher};
@@ -66,7 +69,11 @@ pub use hash::Hash;
 pub use incarnation::{Incarnation, Lineage, Recovery};
 pub use keys::{PublicKey, SeedKey, SeedProof, Signature};
 pub use name::{InvalidName, Name};
-pub use receipt::{ErrorCode, Event, FailedCall, Input, Outcome, Receipt};
+pub use player_key::{
+    Assertion, Authorization, InvalidPlayerKey, KeyScheme, MAX_ASSERTION_BYTES, PlayerKey,
+    PlayerKeyId,
+};
+pub use receipt::{ErrorCode, Event, FailedCall, Input, LeadingResult, Outcome, Receipt};
 pub use refusal::Refusal;
 pub use rules::*;
 pub use slot::{
@@ -76,6 +83,6 @@ pub use slot::{
 pub use system_action::SystemAction;
 pub use system_request::{AccountBase, SystemRequest};
 pub use transaction::{
-    AbiFingerprint, Authorization, MAX_AUTHORIZATIONS, MAX_TRANSACTION_BYTES, SignedTransaction,
-    Transaction, TransactionId, TransactionOptions,
+    AbiFingerprint, CallRef, LeadingCall, MAX_AUTHORIZATIONS, MAX_CALLS, MAX_TRANSACTION_BYTES,
+    SignedTransaction, Transaction, TransactionId, TransactionOptions,
 };

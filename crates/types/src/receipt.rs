@@ -148,11 +148,13 @@ pub enum ErrorCode {
     CallNotOwed,
     /// The account has changed since the action was prepared. It needs protocol version 4.
     StaleAccountChange,
-    /// The account would have more than 32 keys. It needs protocol version 5.
+    /// The account would have more than 32 keys, or 256 entries in their scopes. It needs protocol version 5.
     TooManyKeys,
     /// The reservation for a draw, or the modules of the calls after it, exceed the contract's draw
     /// limit. It needs protocol version 5.
     DrawLimitExceeded,
+    /// A call other than the last of its transaction drew random bytes. It needs protocol version 5.
+    DrawBeforeLastCall,
 }
 
 impl ErrorCode {
@@ -171,6 +173,15 @@ pub struct FailedCall {
     pub error_code: ErrorCode,
 }
 
+/// The result of a [`LeadingCall`](crate::LeadingCall) in a transaction that executed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LeadingResult {
+    /// The Borsh-encoded return value.
+    pub return_value: Vec<u8>,
+    /// The number of its events in [`Receipt::events`], where those of the leading calls come first.
+    pub event_count: u16,
+}
+
 /// The agreed result of one transaction.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Receipt {
@@ -184,7 +195,7 @@ pub struct Receipt {
     pub scaled_usage: u128,
     /// The input log.
     pub inputs: Vec<Input>,
-    /// The Borsh-encoded return value.
+    /// The Borsh-encoded return value of the last call.
     pub return_value: Vec<u8>,
     /// The emitted events.
     pub events: Vec<Event>,
@@ -200,6 +211,10 @@ pub struct Receipt {
     pub calls: Vec<CallReceipt>,
     /// Whether the sponsor was charged `resource_us`, which exceeds the bill. It needs protocol version 5.
     pub has_overdraft: bool,
+    /// One result for each call but the last, if the transaction executed.
+    pub leading_results: Box<[LeadingResult]>,
+    /// Which of several calls caused `error_code`. It is `None` if the transaction as a whole did.
+    pub failed_call_index: Option<u8>,
 }
 
 /// Format 1 starts with the tag of `error_code`, so that byte holds the format too.
@@ -207,6 +222,8 @@ const HAS_ERROR: u8 = 1;
 const HAS_EXTENSION: u8 = 2;
 const HAS_CALLS: u8 = 4;
 const HAS_OVERDRAFT: u8 = 8;
+/// `failed_call_index` follows if there is an error, and otherwise `leading_results`.
+const HAS_SEVERAL_CALLS: u8 = 16;
 
 impl BorshSerialize for Receipt {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -219,7 +236,17 @@ impl BorshSerialize for Receipt {
         let extension_flag = if has_extension { HAS_EXTENSION } else { 0 };
         let calls_flag = if self.calls.is_empty() { 0 } else { HAS_CALLS };
         let overdraft_flag = if self.has_overdraft { HAS_OVERDRAFT } else { 0 };
-        (error_flag | extension_flag | calls_flag | overdraft_flag).serialize(writer)?;
+        let has_several_calls = match self.error_code {
+            Some(_) => self.failed_call_index.is_some(),
+            None => !self.leading_results.is_empty(),
+        };
+        let several_flag = if has_several_calls {
+            HAS_SEVERAL_CALLS
+        } else {
+            0
+        };
+        (error_flag | extension_flag | calls_flag | overdraft_flag | several_flag)
+            .serialize(writer)?;
         if let Some(error_code) = self.error_code {
             error_code.serialize(writer)?;
         }
@@ -231,14 +258,18 @@ impl BorshSerialize for Receipt {
         if !self.calls.is_empty() {
             self.calls.serialize(writer)?;
         }
-        Ok(())
+        match self.error_code.and(self.failed_call_index) {
+            Some(index) => index.serialize(writer),
+            None if has_several_calls => self.leading_results.serialize(writer),
+            None => Ok(()),
+        }
     }
 }
 
 impl BorshDeserialize for Receipt {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let flags = u8::deserialize_reader(reader)?;
-        if flags > HAS_ERROR | HAS_EXTENSION | HAS_CALLS | HAS_OVERDRAFT {
+        if flags > HAS_ERROR | HAS_EXTENSION | HAS_CALLS | HAS_OVERDRAFT | HAS_SEVERAL_CALLS {
             return Err(create_decode_error(format!(
                 "unsupported receipt flags {flags}"
             )));
@@ -256,6 +287,11 @@ impl BorshDeserialize for Receipt {
             0 => Vec::new(),
             _ => read_extension(reader)?,
         };
+        let (leading_results, failed_call_index) = match (flags & HAS_SEVERAL_CALLS, error_code) {
+            (0, _) => Default::default(),
+            (_, Some(_)) => (Box::default(), Some(u8::deserialize_reader(reader)?)),
+            (_, None) => (read_extension(reader)?, None),
+        };
         Ok(Self {
             error_code,
             fuel,
@@ -269,6 +305,8 @@ impl BorshDeserialize for Receipt {
             failed_calls,
             calls,
             has_overdraft: flags & HAS_OVERDRAFT != 0,
+            leading_results,
+            failed_call_index,
         })
     }
 }
@@ -301,13 +339,16 @@ impl Receipt {
         self.failed_calls.iter().copied().chain(owed_calls)
     }
 
-    /// Sets `error_code` and drops what only a success keeps.
+    /// Sets `error_code` and drops what only a success keeps. A new code is that of the whole transaction.
     pub fn record_failure(&mut self, error_code: ErrorCode) {
-        self.error_code = Some(error_code);
+        if self.error_code.replace(error_code) != Some(error_code) {
+            self.failed_call_index = None;
+        }
         self.return_value.clear();
         self.events.clear();
         self.failed_calls.clear();
         self.calls.clear();
+        self.leading_results = Box::default();
     }
 
     /// Returns what entered the payer's usage window.

@@ -35,9 +35,13 @@ pub enum Refusal {
     },
     #[error("account {account} does not exist")]
     UnknownAccount { account: Name },
-    #[error("the signing keys do not authorize account {account} to call contract {contract}")]
+    #[error("the signing keys do not authorize account {account} to call {contract}.{action}")]
     #[strum(serialize = "invalid_signature")]
-    Unauthorized { account: Name, contract: Name },
+    Unauthorized {
+        account: Name,
+        contract: Name,
+        action: Name,
+    },
     #[error("a signature does not verify for this transaction and chain id")]
     InvalidSignature {},
     #[error(
@@ -55,8 +59,12 @@ pub enum Refusal {
     AccountBanned { account: Name },
     #[error("contract {contract} is paused")]
     ContractPaused { contract: Name },
-    #[error("account {sponsor} does not sponsor calls of contract {contract}")]
-    NotSponsored { sponsor: Name, contract: Name },
+    #[error("account {sponsor} does not sponsor {contract}.{action}")]
+    NotSponsored {
+        sponsor: Name,
+        contract: Name,
+        action: Name,
+    },
     #[error(
         "account {account} has {unpaid_us} us of unpaid charges, which a sponsor would pay under this protocol version; send a call without a sponsor first"
     )]

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use crate::{CallId, Hash, Name, TransactionId, encode};
+use crate::{CallId, Hash, Name, PlayerKey, TransactionId, encode};
 
 /// The first byte of [`account`] keys.
 pub const ACCOUNT_PREFIX: u8 = 1;
@@ -37,6 +37,8 @@ pub const CHANGE_SLOTS_PREFIX: u8 = 14;
 pub const DRAW_LIMIT_PREFIX: u8 = 15;
 /// The first byte of [`missed_turns`] keys.
 pub const MISSED_TURNS_PREFIX: u8 = 16;
+/// The first byte of [`key_holder`] keys.
+pub const KEY_HOLDER_PREFIX: u8 = 25;
 
 /// Calls `visit` with the key that consists of `prefix` and `name`, without allocating.
 pub fn with_name_key<T>(prefix: u8, name: &Name, visit: impl FnOnce(&[u8]) -> T) -> T {
@@ -48,6 +50,16 @@ pub fn with_name_key<T>(prefix: u8, name: &Name, visit: impl FnOnce(&[u8]) -> T)
 /// The key of an [`Account`](crate::Account).
 pub fn account(name: &Name) -> Bytes {
     with_name_key(ACCOUNT_PREFIX, name, Bytes::copy_from_slice)
+}
+
+/// The key of an empty value that is present while `public_key` is a full key of `account`.
+pub fn key_holder(public_key: &PlayerKey, account: &Name) -> Bytes {
+    encode(&(KEY_HOLDER_PREFIX, public_key, account)).into()
+}
+
+/// The start of every [`key_holder`] key of `public_key`.
+pub fn key_holder_prefix(public_key: &PlayerKey) -> Bytes {
+    encode(&(KEY_HOLDER_PREFIX, public_key)).into()
 }
 
 /// The key of a [`ContractRecord`](crate::ContractRecord).

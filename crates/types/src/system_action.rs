@@ -6,7 +6,7 @@ use serde_json::Value;
 use strum::VariantNames;
 
 use crate::{
-    AccountKey, CallId, ErrorCode, Hash, Name, Parameters, Producer, PublicKey, Role, Rules,
+    AccountKey, CallId, ErrorCode, Hash, Name, Parameters, PlayerKeyId, Producer, Role, Rules,
     Sponsorship, SystemRequest, decimal, encode,
 };
 
@@ -41,7 +41,7 @@ pub enum SystemAction {
         #[serde(default, with = "decimal")]
         used_us: u64,
     },
-    /// The operator sets an account's CPU allowance.
+    /// The operator sets an account's CPU allowance, or an account with the right raises it.
     SetAllowance {
         /// The account.
         account: Name,
@@ -81,7 +81,7 @@ pub enum SystemAction {
     /// The sender removes a key from its own account.
     RemoveKey {
         /// The key.
-        public_key: PublicKey,
+        public_key: PlayerKeyId,
     },
     /// The sender deploys or upgrades the contract under its own name.
     Deploy {
@@ -181,8 +181,19 @@ impl SystemAction {
     }
 
     fn has_valid_fields(&self, rules: &Rules) -> bool {
-        rules.has_account_recovery
-            || !matches!(self, Self::SetRole { role: Some(role), .. } if role.can_recover)
+        match self {
+            Self::SetRole {
+                role: Some(role), ..
+            } => {
+                (rules.has_account_recovery || !role.can_recover)
+                    && (rules.has_allowance_roles || !role.can_raise_allowances)
+            }
+            Self::SetSponsorship {
+                sponsorship: Some(offer),
+            } => offer.calls.exists_under(rules),
+            Self::CreateAccount { keys, .. } => keys.iter().all(|key| key.exists_under(rules)),
+            _ => (self.get_new_keys().iter()).all(|key| key.exists_under(rules)),
+        }
     }
 
     /// Returns the transaction's `args` field.

@@ -5,7 +5,8 @@ use serde::de::Error;
 use serde_json::{Value, json};
 
 use crate::{
-    Account, AccountKey, ErrorCode, Hash, Name, PublicKey, Rules, SystemAction, decode, encode_into,
+    Account, AccountKey, ErrorCode, Hash, Name, PlayerKeyId, Rules, SystemAction, decode,
+    encode_into,
 };
 
 const DIGEST_FIELD: &str = "account_base";
@@ -175,10 +176,10 @@ impl SystemAction {
     }
 
     /// Returns the new keys, or the key that the action removes.
-    pub(crate) fn list_named_keys(&self) -> Vec<PublicKey> {
+    pub(crate) fn list_named_keys(&self) -> Vec<PlayerKeyId> {
         match self {
             Self::RemoveKey { public_key } => vec![*public_key],
-            _ => Vec::from_iter(self.get_new_keys().iter().map(|key| key.public_key)),
+            _ => Vec::from_iter(self.get_new_keys().iter().map(|key| key.public_key.id)),
         }
     }
 }

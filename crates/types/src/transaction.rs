@@ -10,19 +10,19 @@ use smallvec::SmallVec;
 
 use crate::byte_array::define_byte_array;
 use crate::encoding::{create_decode_error, encode_inline, read_extended, write_extended};
-use crate::{Hash, Name, PublicKey, Signature, Version, encode, get_encoded_length};
+use crate::{Authorization, Hash, Name, encode, get_encoded_length};
 
 /// The maximum encoded size of a signed transaction. A deployment carries its module.
 pub const MAX_TRANSACTION_BYTES: usize = 576 * 1024;
 /// The maximum number of signatures on one transaction.
 pub const MAX_AUTHORIZATIONS: usize = 16;
+/// The maximum number of calls in one transaction.
+pub const MAX_CALLS: usize = 8;
 /// An encoding of up to this size, which covers a usual game action, needs no allocation of its own.
 const INLINE_ENCODING_BYTES: usize = 200;
 const CACHE_LINE_BYTES: usize = 64;
 /// The format of a transaction that names an incarnation.
 const FORMAT_3: u8 = 3;
-/// Format 3 counts its calls, and no protocol version allows another number.
-const CALL_COUNT: u8 = 1;
 
 define_byte_array!(
     /// The big-endian `expiry_slot` (8 bytes), then 24 bytes of a digest; see [`Transaction::compute_id`].
@@ -48,8 +48,31 @@ define_byte_array!(
     AbiFingerprint, 8
 );
 
+/// A call that precedes the last one of its transaction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LeadingCall {
+    /// The contract to call.
+    pub contract: Name,
+    /// The action to run.
+    pub action: Name,
+    /// The action's Borsh-encoded arguments.
+    pub args: Vec<u8>,
+    /// The fingerprint of the action that `args` were encoded for.
+    pub abi_fingerprint: Option<AbiFingerprint>,
+}
+
+/// Any call of a transaction, with the fields of a [`LeadingCall`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "`LeadingCall` documents the fields")]
+pub struct CallRef<'a> {
+    pub contract: &'a Name,
+    pub action: &'a Name,
+    pub args: &'a [u8],
+    pub abi_fingerprint: Option<AbiFingerprint>,
+}
+
 /// The fields that the transaction formats 2 and 3 add. A transaction that sets none has format 1.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TransactionOptions {
     /// The account that pays in place of the sender, under its [`Sponsorship`](crate::Sponsorship).
     pub sponsor: Option<Name>,
@@ -57,9 +80,12 @@ pub struct TransactionOptions {
     pub abi_fingerprint: Option<AbiFingerprint>,
     /// The number of the latest recovery of the chain that the signer knows. It selects format 3.
     pub incarnation: Option<u32>,
+    /// The calls that run before the transaction's own, all with its outcome. They need format 3.
+    pub leading_calls: Box<[LeadingCall]>,
 }
 
-/// One action that a sender asks the chain to run.
+/// The calls that a sender asks the chain to run. Its own fields hold the last call, which is usually
+/// the only one and alone may draw. [`Self::iter_calls`] returns all of them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transaction {
     /// The account that authorizes the action, and pays for it unless there is a sponsor.
@@ -80,12 +106,38 @@ pub struct Transaction {
     pub options: TransactionOptions,
 }
 
+/// The fields that start format 3 and that its id covers.
+struct Identity<'a>(&'a Transaction);
+
+impl BorshSerialize for Identity<'_> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self(transaction) = self;
+        // No decoder accepts the saturated count.
+        let call_count = u8::try_from(transaction.call_count()).unwrap_or(u8::MAX);
+        (FORMAT_3, &transaction.sender, call_count).serialize(writer)?;
+        for call in transaction.iter_calls() {
+            (call.contract, call.action, call.args).serialize(writer)?;
+        }
+        (transaction.expiry_slot, transaction.salt).serialize(writer)
+    }
+}
+
+fn check_call_count(call_count: usize) -> Result<(), String> {
+    match call_count {
+        1..=MAX_CALLS => Ok(()),
+        _ => Err(format!(
+            "transaction has {call_count} calls, expected 1 to {MAX_CALLS}"
+        )),
+    }
+}
+
 impl BorshSerialize for Transaction {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let extension = (self.options.sponsor, self.options.abi_fingerprint);
         if let Some(incarnation) = self.options.incarnation {
-            let terms = (self.max_cpu_us, incarnation, extension);
-            return (self.get_identity(), terms).serialize(writer);
+            let terms = (self.max_cpu_us, incarnation, self.options.sponsor);
+            (Identity(self), terms).serialize(writer)?;
+            return (self.iter_calls()).try_for_each(|call| call.abi_fingerprint.serialize(writer));
         }
         let call = (&self.sender, &self.contract, &self.action, &self.args);
         let fields = (call, self.max_cpu_us, self.expiry_slot, self.salt);
@@ -97,7 +149,7 @@ impl BorshDeserialize for Transaction {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let format = u8::deserialize_reader(reader)?;
         let (sender, contract, action, args, max_cpu_us, expiry_slot, salt, extension);
-        let mut incarnation = None;
+        let (mut incarnation, mut leading_calls) = (None, Vec::new());
         match format {
             1 | 2 => {
                 (
@@ -116,15 +168,24 @@ impl BorshDeserialize for Transaction {
             FORMAT_3 => {
                 sender = Name::deserialize_reader(reader)?;
                 let call_count = u8::deserialize_reader(reader)?;
-                if call_count != CALL_COUNT {
-                    return Err(create_decode_error(format!(
-                        "transaction has {call_count} calls, expected {CALL_COUNT}"
-                    )));
+                check_call_count(call_count.into()).map_err(create_decode_error)?;
+                for _ in 1..call_count {
+                    let (contract, action, args) = BorshDeserialize::deserialize_reader(reader)?;
+                    leading_calls.push(LeadingCall {
+                        contract,
+                        action,
+                        args,
+                        abi_fingerprint: None,
+                    });
                 }
                 (contract, action, args, expiry_slot, salt, max_cpu_us) =
                     BorshDeserialize::deserialize_reader(reader)?;
                 incarnation = Some(u32::deserialize_reader(reader)?);
-                extension = BorshDeserialize::deserialize_reader(reader)?;
+                let sponsor = Option::deserialize_reader(reader)?;
+                for call in &mut leading_calls {
+                    call.abi_fingerprint = Option::deserialize_reader(reader)?;
+                }
+                extension = (sponsor, Option::deserialize_reader(reader)?);
             }
             _ => {
                 return Err(create_decode_error(format!(
@@ -145,12 +206,56 @@ impl BorshDeserialize for Transaction {
                 sponsor,
                 abi_fingerprint,
                 incarnation,
+                leading_calls: leading_calls.into(),
             },
         })
     }
 }
 
 impl Transaction {
+    /// Returns the number of its calls.
+    pub fn call_count(&self) -> usize {
+        self.options.leading_calls.len().saturating_add(1)
+    }
+
+    /// Returns its calls in the order in which they run.
+    #[inline]
+    pub fn iter_calls(&self) -> impl Iterator<Item = CallRef<'_>> + Clone {
+        let leading_calls = self.options.leading_calls.iter().map(|call| CallRef {
+            contract: &call.contract,
+            action: &call.action,
+            args: &call.args,
+            abi_fingerprint: call.abi_fingerprint,
+        });
+        leading_calls.chain([CallRef {
+            contract: &self.contract,
+            action: &self.action,
+            args: &self.args,
+            abi_fingerprint: self.options.abi_fingerprint,
+        }])
+    }
+
+    /// Checks the number of calls, and that several have format 3 and include no system action.
+    pub fn check_calls(&self) -> Result<(), String> {
+        if self.options.leading_calls.is_empty() {
+            return Ok(());
+        }
+        check_call_count(self.call_count())?;
+        if self.options.incarnation.is_none() {
+            return Err("several calls in one transaction need protocol version 5".to_owned());
+        }
+        match self
+            .iter_calls()
+            .find(|call| *call.contract == Name::SYSTEM)
+        {
+            Some(call) => Err(format!(
+                "system.{} must be the only call of its transaction",
+                call.action
+            )),
+            None => Ok(()),
+        }
+    }
+
     /// Returns the account whose usage window is charged: the sponsor, or else the sender.
     pub fn get_payer(&self) -> Name {
         self.options.sponsor.unwrap_or(self.sender)
@@ -163,24 +268,18 @@ impl Transaction {
     }
 
     /// Returns the id, which does not depend on the signatures. In format 3 it does not depend on
-    /// `max_cpu_us` or `options` either, so at most one of the copies that differ in those runs.
+    /// `max_cpu_us`, the sponsor, the fingerprints or the incarnation either,
+    /// so at most one of the copies that differ in those runs.
     pub fn compute_id(&self) -> TransactionId {
         let encoded = encode(self);
         self.derive_id(&encoded, || compute_digest(&encoded))
-    }
-
-    /// Returns the fields that start format 3 and that its id covers.
-    fn get_identity(&self) -> impl BorshSerialize {
-        let call = (&self.contract, &self.action, &self.args);
-        let calls = (CALL_COUNT, call);
-        (FORMAT_3, &self.sender, calls, self.expiry_slot, self.salt)
     }
 
     /// `encoded` starts with the encoding of `self`, whose digest `get_digest` returns.
     fn derive_id(&self, encoded: &[u8], get_digest: impl FnOnce() -> Hash) -> TransactionId {
         let digest = match self.options.incarnation {
             Some(_) => {
-                let identity = &encoded[..get_encoded_length(&self.get_identity())];
+                let identity = &encoded[..get_encoded_length(&Identity(self))];
                 Hash::of_parts(&[b"meterchain/transaction-id/v1", identity])
             }
             None => get_digest(),
@@ -202,17 +301,6 @@ fn bind_to_chain(chain_id: &Hash, digest: &Hash) -> Hash {
     Hash::of_parts(&[b"meterchain/authorization/v1", &chain_id.0, &digest.0])
 }
 
-/// A signature with its key, so that it can be verified without reading state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Authorization {
-    /// The signature scheme; 1 is Ed25519.
-    pub scheme: Version<1>,
-    /// One of the sender's keys.
-    pub public_key: PublicKey,
-    /// The key's signature over the signing message.
-    pub signature: Signature,
-}
-
 /// A transaction with its authorizations. Clones share one allocation.
 ///
 /// Decoding checks the size and the number of authorizations, but no signature.
@@ -231,7 +319,7 @@ struct SignedParts {
 impl SignedTransaction {
     /// Attaches `authorizations` to `body`.
     pub fn new(body: Transaction, authorizations: Vec<Authorization>) -> Self {
-        Self::from_parts(body, SmallVec::from_slice(&authorizations))
+        Self::from_parts(body, SmallVec::from_iter(authorizations))
     }
 
     fn from_parts(body: Transaction, authorizations: SmallVec<[Authorization; 1]>) -> Self {
@@ -254,7 +342,9 @@ impl SignedTransaction {
             let body = &parts.body;
             black_box((Arc::strong_count(parts), parts.id.0[0], parts.digest.0[0]));
             black_box((body.sender, body.action, body.args.first().copied()));
-            black_box(parts.authorizations.first().copied());
+            black_box(
+                (parts.authorizations.first()).map(|first| (first.public_key, first.signature)),
+            );
             for byte in parts
                 .encoded
                 .iter()
@@ -281,6 +371,13 @@ impl SignedTransaction {
         &self.0.authorizations
     }
 
+    /// Returns how many of its signatures are those of passkeys, which are slow to verify.
+    pub fn count_passkeys(&self) -> usize {
+        (self.authorizations().iter())
+            .filter(|authorization| authorization.public_key.is_passkey())
+            .count()
+    }
+
     /// Returns the canonical encoding, signatures included.
     pub fn as_bytes(&self) -> &[u8] {
         &self.0.encoded
@@ -305,7 +402,8 @@ impl SignedTransaction {
                 "transaction has {authorization_count} signatures, expected 1 to {MAX_AUTHORIZATIONS}"
             ));
         }
-        Ok(())
+        (self.authorizations().iter()).try_for_each(Authorization::check_limits)?;
+        self.check_calls()
     }
 }
 

@@ -19,6 +19,9 @@ impl Session<'_> {
         if self.has_drawn && self.call.rules.has_isolated_draws {
             return Ok(());
         }
+        if self.is_in_leading_call() {
+            return Ok(());
+        }
         let total_fuel = (self.get_fuel().checked_add(fuel))
             // A deferred call that reserved more could make the leader abandon the run after a loss.
             .filter(|total_fuel| *total_fuel <= self.fuel_limit)
@@ -107,7 +110,7 @@ impl Session<'_> {
 
     /// Precedes the charge for growing a memory by `page_count`, which leaves `free_page_count`.
     pub fn prepare_growth(&mut self, page_count: u64, free_page_count: u64) {
-        if !self.callers.is_empty() || !self.call.rules.has_isolated_draws {
+        if !self.is_in_last_action() || !self.call.rules.has_isolated_draws {
             return;
         }
         self.grown_page_count = self.grown_page_count.saturating_add(page_count);

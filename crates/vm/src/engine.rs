@@ -160,10 +160,11 @@ impl Engine {
         }
     }
 
-    /// Runs the action of one transaction. An `Err` says nothing about the transaction.
+    /// Runs the calls of one transaction. An `Err` says nothing about the transaction.
     pub fn call(&self, host: &mut dyn Host, call: Call<'_>) -> Result<Execution, LocalFault> {
         let mut session = Session::new(self, host, call);
         let result = run_on_stack(|| {
+            session.run_leading_calls()?;
             let frame = Frame::new(&mut session, call.contract, call.args);
             let return_value = frame.run_action(call.action)?;
             session.run_deferred_calls()?;
@@ -205,7 +206,7 @@ impl Engine {
         };
         self.cache.record_use(&loaded.contract);
         if let (true, load_ns @ 1..) = (
-            session.callers.is_empty(),
+            session.is_in_last_action(),
             estimate_translation_ns(&loaded.contract),
         ) {
             session.host.expect_load(load_ns);

@@ -259,6 +259,10 @@ impl Frame<'_, '_> {
         if !self.session.callers.is_empty() {
             return Err(ErrorCode::NestedDraw.into());
         }
+        // So could a later call of the transaction.
+        if self.session.is_in_leading_call() {
+            return Err(ErrorCode::DrawBeforeLastCall.into());
+        }
         // Without a reservation, a sender could choose a `max_cpu_us` that only a win fits in.
         if self.session.reserved_fuel.is_none() {
             return Err(ErrorCode::DrawWithoutReservation.into());

@@ -1,7 +1,10 @@
 //! The boundary between the engine and the chain.
 
 use bytes::Bytes;
-use meterchain_types::{CallReceipt, ErrorCode, Event, FailedCall, Hash, LocalFault, Name, Rules};
+use meterchain_types::{
+    CallReceipt, ErrorCode, Event, FailedCall, Hash, LeadingCall, LeadingResult, LocalFault, Name,
+    Rules,
+};
 
 use crate::{CodeUse, LogEntry, ModuleSize};
 
@@ -14,6 +17,8 @@ pub struct Call<'a> {
     pub sender: &'a Name,
     /// The debtor, if this is the retry of an owed call.
     pub caller: Option<&'a Name>,
+    /// The calls that run first, and share this one's limits and outcome.
+    pub leading_calls: &'a [LeadingCall],
     /// The contract to run.
     pub contract: &'a Name,
     /// The exported function to run.
@@ -35,6 +40,8 @@ pub struct Call<'a> {
 pub struct Execution {
     /// The return value, or the reason why execution stopped.
     pub result: Result<Vec<u8>, ErrorCode>,
+    /// The results of [`Call::leading_calls`] up to the first that failed.
+    pub leading_results: Vec<LeadingResult>,
     /// Total fuel at exit, including [`Call::initial_fuel`].
     pub fuel: u64,
     /// The events of all contracts in emission order; empty if `result` is an error.

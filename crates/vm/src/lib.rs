@@ -33,6 +33,7 @@ mod imports;
 mod instance;
 pub mod instrument;
 mod interpreter;
+mod leading_calls;
 pub mod limits;
 mod memory_image;
 mod native;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use meterchain_types::{
-    CallReceipt, ErrorCode, Event, FailedCall, FuelSchedule, Hash, LocalFault, Name,
+    CallReceipt, ErrorCode, Event, FailedCall, FuelSchedule, Hash, LeadingResult, LocalFault, Name,
 };
 
 use crate::counter::{Counter, STACK_OVERFLOW_BIT};
@@ -19,6 +19,7 @@ pub(crate) struct Session<'a> {
     pub call: Call<'a>,
     /// The contracts that wait for a nested call, outermost first.
     pub callers: Vec<Name>,
+    pub leading_results: Vec<LeadingResult>,
     pub prices: &'static FuelSchedule,
     /// The contracts that nested calls entered last, least recent first.
     pub recent_callees: Vec<Name>,
@@ -69,6 +70,7 @@ impl<'a> Session<'a> {
             host,
             call,
             callers: Vec::from_iter(call.caller.copied()),
+            leading_results: Vec::new(),
             prices: &call.rules.engine.fuel,
             recent_callees: Vec::new(),
             events: Vec::new(),
@@ -235,7 +237,7 @@ impl<'a> Session<'a> {
         self.record_memory_size(page_count);
         let page_count = to_usize(page_count);
         let mut fuel = self.prices.instantiate.compute_fuel(page_count);
-        if !self.callers.is_empty() {
+        if !self.is_in_last_action() {
             self.has_shared_reservation = self.reserved_fuel.is_some();
             self.recent_callees.retain(|callee| callee != contract);
             if self.recent_callees.len() >= WARM_CONTRACT_COUNT {
@@ -284,6 +286,7 @@ impl<'a> Session<'a> {
         };
         Ok(Execution {
             result,
+            leading_results: self.leading_results,
             fuel: self.fuel,
             events,
             failed_calls,

@@ -94,7 +94,7 @@ export interface components {
     };
     /** @description One of an account's keys. */
     AccountKey: {
-      public_key: components["schemas"]["Hash"];
+      public_key: components["schemas"]["PlayerKey"];
       scope: components["schemas"]["KeyScope"];
     };
     /** @description The response of `GET /v1/accounts/{name}/totals`. */
@@ -726,6 +726,8 @@ export interface components {
        */
       round_trip_ms: number;
     };
+    /** @description An Ed25519 key, or a passkey as a compressed P-256 point. */
+    PlayerKey: string;
     /** @description A voting node. */
     Producer: {
       name: components["schemas"]["Name"];
@@ -912,6 +914,8 @@ export interface components {
       can_ban: boolean;
       can_create_accounts: boolean;
       can_pause: boolean;
+      /** @description Absent unless it is true. */
+      can_raise_allowances?: boolean;
       can_recover: boolean;
       max_allowance_us: components["schemas"]["Decimal"];
     };
@@ -957,6 +961,8 @@ export interface components {
       /** @description The rows in key order. */
       rows: components["schemas"]["Row"][];
     };
+    /** @description `contract` for all of its actions, or `contract:action`. */
+    ScopeEntry: string;
     /** @description A receipt in the form that the `receipts` parameter selects. */
     SelectedReceipt: components["schemas"]["Receipt"] | components["schemas"]["BriefReceipt"];
     /** @description A message from the node. */
@@ -1062,9 +1068,12 @@ export interface components {
           /** @enum {string} */
           type: "closing";
         };
-    /** @description The actions of one contract, for a limited time. */
+    /** @description Some calls, for a limited time. */
     Session: {
-      contract: components["schemas"]["Name"];
+      /** @description Present for any other scope. */
+      calls?: components["schemas"]["ScopeEntry"][];
+      /** @description Present if the scope is one whole contract. */
+      contract?: components["schemas"]["Name"];
       /** Format: uint64 */
       expiry_slot: number;
     };
@@ -1155,7 +1164,10 @@ export interface components {
     };
     /** @description An account's offer to pay for other accounts' calls. */
     Sponsorship: {
-      contract: components["schemas"]["Name"];
+      /** @description Present for any other scope. */
+      calls?: components["schemas"]["ScopeEntry"][];
+      /** @description Present if the scope is one whole contract. */
+      contract?: components["schemas"]["Name"];
       player_allowance_us: components["schemas"]["Decimal"];
     };
     /** @description The body of `POST /v1/transactions`. */

@@ -13,6 +13,7 @@ export type * from "./models.js";
 export type { PendingTransaction, TransactionWatcher } from "./outbox/watcher.js";
 export type { SendOptions } from "./planner.js";
 export { type StateRootSource, verifyAccountProof, verifyRowProof } from "./proof.js";
+export { type CallScope, includesEntry, listScopeContracts, listScopeEntries } from "./scope.js";
 export type { WebSocketConstructor } from "./socket.js";
 export type { ReceiptFilter, SubscriptionOptions } from "./subscription.js";
 export type { TopicValue } from "./topics.js";

@@ -1,6 +1,6 @@
 /** An account's delegated rights, what it sponsors, and its windows with its sponsors. */
 
-import type { Account } from "@meterchain/client";
+import { type Account, listScopeContracts, listScopeEntries } from "@meterchain/client";
 import { useCallback } from "preact/hooks";
 
 import { client } from "../common/client.js";
@@ -23,6 +23,7 @@ export function RolePanel({
   const descriptions = [
     rights.can_create_accounts && `Create accounts ${limit}`,
     rights.can_recover && `Recover accounts ${limit}`,
+    rights.can_raise_allowances && `Raise allowances to ${formatMicroseconds(rights.max_allowance_us)}`,
     rights.can_ban && "Ban and unban accounts",
     rights.can_pause && "Pause and resume contracts",
   ];
@@ -49,7 +50,11 @@ export function SponsorshipPanel({ sponsor, sponsorship }: SponsorshipProps) {
     <Panel title="Sponsorship">
       <Details
         values={{
-          "Offer for": <Link to="contracts" id={sponsorship.contract} />,
+          "Offer for": listScopeEntries(sponsorship).map((entry) => (
+            <div key={entry}>
+              <Link to="contracts" id={entry.replace(/:.*/, "")} label={entry} />
+            </div>
+          )),
           "For each player": `${formatMicroseconds(sponsorship.player_allowance_us)} a day`,
         }}
       />
@@ -70,7 +75,10 @@ interface SponsoredWindow {
 
 const WINDOW_COLUMNS: Column<SponsoredWindow>[] = [
   { title: "Sponsor", renderCell: ({ sponsor }) => <Link to="accounts" id={sponsor.name} /> },
-  { title: "Pays for", renderCell: ({ sponsor }) => sponsor.sponsorship?.contract ?? "nothing" },
+  {
+    title: "Pays for",
+    renderCell: ({ sponsor }) => listScopeEntries(sponsor.sponsorship ?? {}).join(", ") || "nothing",
+  },
   {
     title: "Allowance",
     isNumeric: true,
@@ -101,8 +109,9 @@ interface SponsoredWindowsProps {
 async function findRestriction({ is_banned, sponsorship }: Account): Promise<string | undefined> {
   if (!sponsorship) return undefined;
   if (is_banned) return "the sponsor is banned";
-  const contract = await findContract(sponsorship.contract);
-  return contract?.is_paused ? "the contract is paused" : undefined;
+  const contracts = await Promise.all(listScopeContracts(sponsorship).map(findContract));
+  if (!contracts.every((contract) => contract?.is_paused)) return undefined;
+  return contracts.length > 1 ? "the contracts are paused" : "the contract is paused";
 }
 
 export function SponsoredWindows({ name, requiredUs, describeAvailability }: SponsoredWindowsProps) {

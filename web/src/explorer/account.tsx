@@ -1,4 +1,11 @@
-import { type Account, type AccountKey, ApiError, type ChainInfo, formatPublicKey } from "@meterchain/client";
+import {
+  type Account,
+  type AccountKey,
+  ApiError,
+  type ChainInfo,
+  formatPublicKey,
+  listScopeEntries,
+} from "@meterchain/client";
 import { useCallback, useState } from "preact/hooks";
 
 import { client } from "../common/client.js";
@@ -60,7 +67,7 @@ export function AccountPage({ id, chain: { parameters } }: { id: string; chain: 
       renderCell: ({ scope }) =>
         scope === "full"
           ? "full"
-          : `${scope.session.contract} until ${formatTime(scope.session.expiry_slot * parameters.slot_duration_us)}`,
+          : `${listScopeEntries(scope.session).join(", ")} until ${formatTime(scope.session.expiry_slot * parameters.slot_duration_us)}`,
     },
   ];
   return (

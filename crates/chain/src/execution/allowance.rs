@@ -3,8 +3,7 @@
 use meterchain_metering::window::{WindowOverflow, compute_usage};
 use meterchain_state::StateReader;
 use meterchain_types::{
-    Account, AccountKey, KeyScope, LocalFault, Name, Refusal, Rules, Sponsorship, SystemAction,
-    Transaction, UsageWindow,
+    Account, LocalFault, Name, Refusal, Rules, Sponsorship, SystemAction, Transaction, UsageWindow,
 };
 
 use crate::records::{read_account, read_sponsored_unpaid_us, read_sponsored_usage};
@@ -45,7 +44,8 @@ impl PayerWindows {
     ) -> Result<Option<Self>, LocalFault> {
         let Some(sponsor) = read_account(state, sponsor_name)?.filter(|sponsor| {
             !sponsor.is_banned
-                && (sponsor.sponsorship).is_some_and(|offer| is_covered(rules, &offer, transaction))
+                && (sponsor.sponsorship.as_ref())
+                    .is_some_and(|offer| is_covered(rules, offer, transaction))
         }) else {
             return Ok(None);
         };
@@ -69,9 +69,9 @@ impl PayerWindows {
 }
 
 /// Returns whether `offer` pays for `transaction`. A player without an allowance must be able to
-/// start and end the session with which it calls the contract.
+/// start and end the session with which it calls the contracts.
 fn is_covered(rules: &Rules, offer: &Sponsorship, transaction: &Transaction) -> bool {
-    if offer.contract == transaction.contract {
+    if offer.calls.find_excluded_call(transaction).is_none() {
         return true;
     }
     let may_change_session = rules.has_sponsored_sessions
@@ -79,9 +79,9 @@ fn is_covered(rules: &Rules, offer: &Sponsorship, transaction: &Transaction) -> 
         && matches!(transaction.action.as_str(), "add_key" | "remove_key");
     may_change_session
         && match SystemAction::decode_under(rules, &transaction.action, &transaction.args) {
-            Ok(SystemAction::AddKey {
-                key: AccountKey { scope, .. },
-            }) => matches!(scope, KeyScope::Session { contract, .. } if contract == offer.contract),
+            Ok(SystemAction::AddKey { key }) => key.get_calls().is_some_and(|calls| {
+                (calls.entries().iter()).any(|entry| offer.calls.names_contract(&entry.contract))
+            }),
             action => action.is_ok(),
         }
 }

@@ -260,6 +260,7 @@ impl<S: InputSource> Meter<S> {
     pub fn into_receipt(
         mut self,
         execution: Execution,
+        failed_call_index: Option<u8>,
         rules: &Rules,
     ) -> Result<Receipt, S::Error> {
         self.charge_extension(&execution);
@@ -271,8 +272,13 @@ impl<S: InputSource> Meter<S> {
             ..Receipt::default()
         };
         match execution.result {
-            Ok(return_value) => receipt.return_value = return_value,
-            Err(code) => receipt.error_code = Some(code),
+            Ok(return_value) => {
+                receipt.return_value = return_value;
+                receipt.leading_results = execution.leading_results.into();
+            }
+            Err(code) => {
+                (receipt.error_code, receipt.failed_call_index) = (Some(code), failed_call_index)
+            }
         }
         let resources_without_output = self.resources;
         self.is_reserved = receipt.fuel <= self.reserved_fuel;
@@ -319,7 +325,10 @@ impl<S: InputSource> Meter<S> {
 /// Returns what the result of an action adds to the encoding of an empty receipt.
 fn count_output_bytes(receipt: &Receipt) -> usize {
     let error_bytes = receipt.error_code.iter().map(get_encoded_length);
+    let results = &receipt.leading_results;
     (error_bytes.chain([receipt.return_value.len()]))
+        .chain(receipt.failed_call_index.iter().map(get_encoded_length))
+        .chain((!results.is_empty()).then(|| get_encoded_length(results)))
         .chain(receipt.events.iter().map(get_encoded_length))
         .chain(receipt.failed_calls.iter().map(get_encoded_length))
         .chain((!receipt.calls.is_empty()).then(|| get_encoded_length(&receipt.calls)))

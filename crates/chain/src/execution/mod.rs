@@ -7,6 +7,7 @@
 
 mod allowance;
 mod host;
+mod key_index;
 mod meter;
 mod owed_call;
 mod required_cost;
@@ -23,7 +24,7 @@ use meterchain_metering::{FuelBand, InputSource};
 use meterchain_state::{StateReader, WriteSet};
 use meterchain_types::state_key::{ACCOUNT_PREFIX, with_name_key};
 use meterchain_types::{
-    Account, EpochConfig, ErrorCode, LocalFault, Name, Receipt, ResourceCost, Rules,
+    Account, EpochConfig, ErrorCode, LocalFault, Name, PasskeyPrice, Receipt, ResourceCost, Rules,
     SignedTransaction, Transaction,
 };
 use meterchain_vm::{Call, CodeUse, Engine, Execution, Halt, Host, LogEntry};
@@ -40,7 +41,7 @@ use self::settlement::{Settlement, StorageDeltas};
 use self::stop_guard::StopGuard;
 pub(crate) use self::system::create_account;
 use crate::RecentHistory;
-use crate::abi_check::has_matching_abi;
+use crate::abi_check::find_abi_mismatch;
 use crate::block_state::{BlockState, BlockWrites};
 use crate::shared_sums::AllowanceCheck;
 use crate::transaction_state::TransactionState;
@@ -74,7 +75,24 @@ impl ContractRunner for LoggingRunner<'_> {
 
 /// Returns the fuel that `transaction` uses before its action runs.
 pub fn compute_transaction_fuel(rules: &Rules, transaction: &SignedTransaction) -> u64 {
-    (rules.engine.fuel.transaction).compute_fuel(transaction.as_bytes().len())
+    let passkey_fuel = sum_passkey_prices(rules, transaction).fuel;
+    let fuel = (rules.engine.fuel.transaction).compute_fuel(transaction.as_bytes().len());
+    fuel.saturating_add(passkey_fuel)
+}
+
+/// Returns the price of all passkey signatures of `transaction`.
+fn sum_passkey_prices(rules: &Rules, transaction: &SignedTransaction) -> PasskeyPrice {
+    let count = transaction.count_passkeys().try_into().unwrap_or(u64::MAX);
+    let price = rules.passkeys.unwrap_or_default();
+    PasskeyPrice {
+        charge_us: price.charge_us.saturating_mul(count),
+        fuel: price.fuel.saturating_mul(count),
+    }
+}
+
+/// Returns [`Receipt::failed_call_index`] for a failure in call `index` of `transaction`.
+fn to_failed_call_index(transaction: &Transaction, index: usize) -> Option<u8> {
+    (index.try_into().ok()).filter(|_| transaction.call_count() > 1)
 }
 
 /// Returns whether `transaction` can loop, so that it has the limits of a contract call.
@@ -254,10 +272,14 @@ pub(crate) fn run_with_allowance<S: InputSource>(
     let mut code_uses = Vec::new();
     let sponsored_unpaid_us = find_sponsored_unpaid_us(environment.rules, state, transaction)?;
     let verdict = match check_allowance(available_us, transaction) {
-        Ok(()) if !has_matching_abi(state, transaction, environment.slot)? => {
-            Err(ErrorCode::AbiMismatch)
-        }
-        verdict => verdict,
+        Ok(()) => match find_abi_mismatch(state, transaction, environment.slot)? {
+            Some((index, _)) => Err((
+                ErrorCode::AbiMismatch,
+                to_failed_call_index(transaction, index),
+            )),
+            None => Ok(()),
+        },
+        Err(code) => Err((code, None)),
     };
     let (mut receipt, reserved_fuel, required_cost) = match verdict {
         Ok(()) => run_action(
@@ -270,9 +292,10 @@ pub(crate) fn run_with_allowance<S: InputSource>(
             source,
         )
         .inspect_err(|_| state.abandoned_code_uses = std::mem::take(&mut code_uses))?,
-        Err(code) => {
+        Err((code, failed_call_index)) => {
             let receipt = Receipt {
                 error_code: Some(code),
+                failed_call_index,
                 fuel: compute_transaction_fuel(environment.rules, transaction),
                 inputs: source.into_inputs().map_err(ExecutionError::Input)?,
                 ..Receipt::default()
@@ -322,12 +345,15 @@ fn run_action<S: InputSource>(
     code_uses: &mut Vec<CodeUse>,
     transaction: &SignedTransaction,
     unpaid_us: u64,
-    source: S,
+    mut source: S,
 ) -> Result<(Receipt, Option<u64>, ResourceCost), ExecutionError<S::Error>> {
+    let passkey_us = sum_passkey_prices(environment.rules, transaction).charge_us;
+    source.add_deferred_work(passkey_us.saturating_mul(1_000));
     let call = Call {
         rules: environment.rules,
         sender: &transaction.sender,
         caller: None,
+        leading_calls: &transaction.options.leading_calls,
         contract: &transaction.contract,
         action: transaction.action.as_str(),
         args: &transaction.args,
@@ -343,8 +369,7 @@ fn run_action<S: InputSource>(
         source,
         FuelBand::new(&environment.epoch.parameters),
         transaction.max_cpu_us,
-        (environment.rules.resources.as_ref())
-            .map(|rules| ResourceCounter::new(rules, transaction)),
+        ResourceCounter::new(environment.rules, transaction),
         unpaid_us,
         stop_guard,
     );
@@ -365,6 +390,8 @@ fn run_action<S: InputSource>(
     } else {
         environment.runner.run_call(&mut host, call)?
     };
+    let failed_call_index = to_failed_call_index(transaction, execution.leading_results.len())
+        .filter(|_| execution.result.is_err());
     match host.store_owed_calls(transaction, &execution.calls) {
         Ok(()) => {}
         Err(Halt::Outcome(code)) => {
@@ -377,7 +404,7 @@ fn run_action<S: InputSource>(
     let draw = describe_draw(&execution, host.meter.renewed_fuel);
     let receipt = host
         .meter
-        .into_receipt(execution, environment.rules)
+        .into_receipt(execution, failed_call_index, environment.rules)
         .map_err(ExecutionError::Input)?;
     let required_cost = compute_required_cost(environment.rules, transaction, &receipt, draw);
     Ok((receipt, reserved_fuel, required_cost))

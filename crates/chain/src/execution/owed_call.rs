@@ -147,6 +147,7 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
             rules: environment.rules,
             sender: &sender,
             caller: Some(&debtor),
+            leading_calls: &[],
             contract: &owed_call.contract,
             action: owed_call.action.as_str(),
             args: &owed_call.args,

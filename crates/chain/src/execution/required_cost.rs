@@ -16,7 +16,8 @@ const RECORD_OVERHEAD_BYTES: usize = 120;
 
 /// What a run had used and reserved at its first draw.
 pub(super) struct FirstDraw {
-    event_bytes: usize,
+    /// Of the events and of the leading calls' results.
+    output_bytes: usize,
     reserved_fuel: u64,
     /// What growing the memory added to the reservation afterwards.
     extension_fuel: u64,
@@ -26,7 +27,9 @@ pub(super) struct FirstDraw {
 pub(super) fn describe_draw(execution: &Execution, renewed_fuel: u64) -> Option<FirstDraw> {
     let events = (execution.events.iter()).take(execution.event_count_before_draw);
     execution.has_drawn.then(|| FirstDraw {
-        event_bytes: (events.map(get_encoded_length)).fold(0, usize::saturating_add),
+        output_bytes: (events.map(get_encoded_length))
+            .chain(execution.leading_results.iter().map(get_encoded_length))
+            .fold(0, usize::saturating_add),
         reserved_fuel: execution.reserved_fuel.unwrap_or(0).max(renewed_fuel),
         extension_fuel: execution.extension_fuel,
     })
@@ -54,7 +57,7 @@ pub(super) fn compute_required_cost(
             let inputs =
                 (receipt.inputs.iter()).take_while(|input| !matches!(input, Input::Random(_)));
             let bytes = (inputs.map(get_encoded_length))
-                .chain([draw.event_bytes, compute_max_receipt_bytes(rules)])
+                .chain([draw.output_bytes, compute_max_receipt_bytes(rules)])
                 .fold(0, usize::saturating_add);
             let fuel = (receipt.fuel.saturating_sub(draw.extension_fuel)).max(draw.reserved_fuel);
             (

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meterchain_metering::FuelBand;
-use meterchain_types::{Hash, LocalFault, Name, ResourceCost, ResourceRules, SignedTransaction};
+use meterchain_types::{
+    Hash, LocalFault, Name, ResourceCost, ResourceRules, Rules, SignedTransaction,
+};
 use meterchain_vm::ModuleSize;
 use smallvec::SmallVec;
 
@@ -161,6 +163,7 @@ pub(crate) struct ResourceCounter {
     byte_count: u64,
     pub cold_key_count: u32,
     compile_us: u64,
+    passkey_us: u64,
     written_byte_count: u64,
     path_ns: u64,
     leaf_change_count: u64,
@@ -175,8 +178,11 @@ fn to_u64(count: usize) -> u64 {
 }
 
 impl ResourceCounter {
-    /// Returns what `transaction` uses before it runs, which admission can check.
-    pub fn new(rules: &'static ResourceRules, transaction: &SignedTransaction) -> Self {
+    /// Returns what `transaction` uses before it runs, which admission can check, if `rules`
+    /// price resources.
+    pub fn new(rules: &'static Rules, transaction: &SignedTransaction) -> Option<Self> {
+        let passkey_us = super::sum_passkey_prices(rules, transaction).charge_us;
+        let rules = rules.resources.as_ref()?;
         let is_deployment =
             transaction.contract == Name::SYSTEM && transaction.action.as_str() == "deploy";
         let compiled_bytes = if is_deployment {
@@ -184,8 +190,9 @@ impl ResourceCounter {
         } else {
             0
         };
-        Self {
+        Some(Self {
             rules,
+            passkey_us,
             byte_count: ResourceCost::of_transaction(transaction).bytes,
             cold_key_count: 0,
             written_byte_count: 0,
@@ -195,7 +202,7 @@ impl ResourceCounter {
             instance_item_count: 0,
             growth_us: 0,
             compile_us: compiled_bytes.saturating_mul(rules.compile_us_per_byte),
-        }
+        })
     }
 
     pub fn add_bytes(&mut self, byte_count: usize) {
@@ -260,6 +267,7 @@ impl ResourceCounter {
             .fold(self.path_ns, u64::saturating_add))
         .div_ceil(1_000)
         .saturating_add(self.compile_us)
+        .saturating_add(self.passkey_us)
         .saturating_add(self.growth_us)
     }
 

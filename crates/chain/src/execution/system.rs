@@ -74,6 +74,7 @@ pub(super) fn run_system_action<S: InputSource>(
     };
     Ok(Execution {
         result,
+        leading_results: Vec::new(),
         fuel: call.fuel,
         events: call.events,
         failed_calls: Vec::new(),
@@ -105,6 +106,9 @@ fn is_delegated(role: &Role, action: &SystemAction) -> bool {
         SystemAction::CreateAccount { allowance_us, .. } => {
             role.can_create_accounts && *allowance_us <= role.max_allowance_us
         }
+        SystemAction::SetAllowance { allowance_us, .. } => {
+            role.can_raise_allowances && *allowance_us <= role.max_allowance_us
+        }
         SystemAction::SetKeys { .. } => role.can_recover,
         SystemAction::SetBanned { .. } => role.can_ban,
         SystemAction::SetPaused { .. } => role.can_pause,
@@ -132,8 +136,18 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
         let grant = (sender.role.as_mut())
             .filter(|grant| is_delegated(&grant.role, action))
             .ok_or(ErrorCode::Unauthorized)?;
-        if let SystemAction::SetKeys { account, .. } = action {
-            self.check_recovery(&grant.role, account)?;
+        match action {
+            SystemAction::SetKeys { account, .. } => self.check_recovery(&grant.role, account)?,
+            // Lowering an allowance would be a ban, and no delegate may fund itself or another.
+            SystemAction::SetAllowance {
+                account,
+                allowance_us,
+            } => {
+                let account = self.load_account(account)?;
+                let is_raise = account.window.allowance_us <= *allowance_us;
+                require_condition(is_raise && account.role.is_none(), ErrorCode::Unauthorized)?;
+            }
+            _ => {}
         }
         let usage = compute_usage(&grant.window, slot).map_err(ErrorCode::from)?;
         require_condition(usage.available_us > 0, ErrorCode::RoleLimitExceeded)?;
@@ -221,7 +235,8 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
                     let slots = ChangeSlots::from_creation(environment.slot);
                     (self.host.state).write_record(&state_key::change_slots(&name), &slots)?;
                 }
-                self.write_account(&name, &account)
+                self.write_account(&name, &account)?;
+                Ok(self.host.update_key_index(&name, &[], &account.keys)?)
             }
             SystemAction::SetAllowance {
                 account,
@@ -247,14 +262,14 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
                 account,
                 keys,
                 threshold,
-            } => self.update_account(account, |account| {
+            } => self.update_keys(account, |account| {
                 (account.keys, account.threshold) = (keys, threshold);
                 // A thief's offer would let other accounts go on spending the allowance.
                 if is_recovery && environment.rules.ends_sponsorship_on_recovery {
                     account.sponsorship = None;
                 }
             }),
-            SystemAction::AddKey { key } => self.update_account(self.sender, |account| {
+            SystemAction::AddKey { key } => self.update_keys(self.sender, |account| {
                 // A session key is replaced when it is added again, and dropped once it has expired.
                 account.keys.retain(|existing| match existing.scope {
                     KeyScope::Full => true,
@@ -267,11 +282,11 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
             SystemAction::RemoveKey { public_key } => {
                 let keys = self.load_account(&self.sender)?.keys;
                 require_condition(
-                    keys.iter().any(|key| key.public_key == public_key),
+                    keys.iter().any(|key| key.public_key.id == public_key),
                     ErrorCode::InvalidArguments,
                 )?;
-                self.update_account(self.sender, |account| {
-                    account.keys.retain(|key| key.public_key != public_key)
+                self.update_keys(self.sender, |account| {
+                    account.keys.retain(|key| key.public_key.id != public_key)
                 })
             }
             SystemAction::Deploy { code } => self.deploy_code(code),
@@ -419,10 +434,25 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
         self.write_account(&name, &account)
     }
 
+    /// Like [`Self::update_account`], for an `update` that changes keys.
+    fn update_keys(&mut self, name: Name, update: impl FnOnce(&mut Account)) -> Result<(), Halt> {
+        let mut account = self.load_account(&name)?;
+        let old_keys = account.keys.clone();
+        update(&mut account);
+        self.write_account(&name, &account)?;
+        Ok(self
+            .host
+            .update_key_index(&name, &old_keys, &account.keys)?)
+    }
+
     fn write_account(&mut self, name: &Name, account: &Account) -> Result<(), Halt> {
         let has_key_limit_error = self.host.environment.rules.has_key_limit_error;
-        validate_keys(&account.keys, account.threshold).map_err(|error| match error {
-            InvalidKeys::TooManyKeys { .. } if has_key_limit_error => ErrorCode::TooManyKeys,
+        validate_keys(name, &account.keys, account.threshold).map_err(|error| match error {
+            InvalidKeys::TooManyKeys { .. } | InvalidKeys::TooManyScopeEntries { .. }
+                if has_key_limit_error =>
+            {
+                ErrorCode::TooManyKeys
+            }
             _ => ErrorCode::InvalidArguments,
         })?;
         self.host

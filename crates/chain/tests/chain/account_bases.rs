@@ -145,15 +145,17 @@ fn pending_change_reinstates_no_revoked_key(rules: &Rules) {
         create_session_key("lost", "arcade", u64::MAX),
     ] {
         let mut chain = TestChain::with_rules(rules);
-        chain.run_system_action("player0", &AddKey { key });
-        let pending = prepare_change(&chain, "operator", &create_key_change(key));
+        chain.run_system_action("player0", &AddKey { key: key.clone() });
+        let pending = prepare_change(&chain, "operator", &create_key_change(key.clone()));
         let public_key = key.public_key;
         assert_eq!(
             run_overtaken(
                 &chain,
                 pending.clone(),
                 "player0",
-                &RemoveKey { public_key }
+                &RemoveKey {
+                    public_key: public_key.id
+                }
             ),
             STALE
         );
@@ -184,21 +186,29 @@ fn pending_grant_is_stale_after_its_repetition_was_revoked(rules: &Rules) {
         create_session_key("session", "arcade", u64::MAX),
     );
     let create_removal = |key: AccountKey| RemoveKey {
-        public_key: key.public_key,
+        public_key: key.public_key.id,
     };
     let offer = Sponsorship {
-        contract: parse_name("arcade"),
+        calls: parse_name("arcade").into(),
         player_allowance_us: 1,
     };
     for (senders, [grant, revocation]) in [
         (
             ["operator", "player0"],
-            [create_key_change(key), create_removal(key)],
+            [create_key_change(key.clone()), create_removal(key.clone())],
         ),
-        (["player0"; 2], [AddKey { key }, create_removal(key)]),
         (
             ["player0"; 2],
-            [AddKey { key: session_key }, create_removal(session_key)],
+            [AddKey { key: key.clone() }, create_removal(key)],
+        ),
+        (
+            ["player0"; 2],
+            [
+                AddKey {
+                    key: session_key.clone(),
+                },
+                create_removal(session_key),
+            ],
         ),
         (
             ["player0"; 2],
@@ -239,7 +249,7 @@ fn thief_cannot_make_a_recovery_to_new_keys_stale(rules: &Rules) {
     let (chain, key) = (TestChain::with_rules(rules), derive_full_key("new"));
     let recovery = SetKeys {
         account: parse_name("player0"),
-        keys: vec![key],
+        keys: vec![key.clone()],
         threshold: 1,
     };
     let pending = prepare_change(&chain, "operator", &recovery);
@@ -259,17 +269,19 @@ fn pending_recovery_reinstates_no_key_that_the_owner_has_added_and_revoked(rules
     let key = derive_full_key("leaked");
     let public_key = key.public_key;
     for revocation in [
-        RemoveKey { public_key },
+        RemoveKey {
+            public_key: public_key.id,
+        },
         create_key_change(derive_full_key("safe")),
     ] {
         let mut chain = TestChain::with_rules(rules);
         let recovery = SetKeys {
             account: parse_name("player0"),
-            keys: vec![key],
+            keys: vec![key.clone()],
             threshold: 1,
         };
         let pending = prepare_change(&chain, "operator", &recovery);
-        chain.run_system_action("player0", &AddKey { key });
+        chain.run_system_action("player0", &AddKey { key: key.clone() });
         assert_eq!(
             run_overtaken(&chain, pending, "player0", &revocation),
             STALE
@@ -280,7 +292,7 @@ fn pending_recovery_reinstates_no_key_that_the_owner_has_added_and_revoked(rules
 fn removal_of_a_session_key_stops_no_grant_to_the_full_keys(rules: &Rules) {
     let (mut chain, account) = (TestChain::with_rules(rules), parse_name("player0"));
     let key = create_session_key("session", "arcade", u64::MAX);
-    chain.run_system_action("player0", &AddKey { key });
+    chain.run_system_action("player0", &AddKey { key: key.clone() });
     let public_key = key.public_key;
     for (sender, grant) in [
         (
@@ -294,7 +306,14 @@ fn removal_of_a_session_key_stops_no_grant_to_the_full_keys(rules: &Rules) {
     ] {
         let pending = prepare_change(&chain, sender, &grant);
         assert_eq!(
-            run_overtaken(&chain, pending, "player0", &RemoveKey { public_key }),
+            run_overtaken(
+                &chain,
+                pending,
+                "player0",
+                &RemoveKey {
+                    public_key: public_key.id
+                }
+            ),
             None
         );
     }
@@ -348,12 +367,17 @@ fn only_a_deployment_or_a_pause_makes_a_change_of_a_contract_stale(rules: &Rules
 fn list_key_changes(key: AccountKey) -> Vec<(&'static str, SystemAction)> {
     let (public_key, other_key) = (key.public_key, derive_full_key("other"));
     vec![
-        ("player0", AddKey { key }),
-        ("player0", create_key_change(key)),
+        ("player0", AddKey { key: key.clone() }),
+        ("player0", create_key_change(key.clone())),
         ("operator", create_key_change(key)),
-        ("player0", RemoveKey { public_key }),
-        ("player0", create_key_change(other_key)),
-        ("operator", create_key_change(other_key)),
+        (
+            "player0",
+            RemoveKey {
+                public_key: public_key.id,
+            },
+        ),
+        ("player0", create_key_change(other_key.clone())),
+        ("operator", create_key_change(other_key.clone())),
         ("player0", AddKey { key: other_key }),
     ]
 }
@@ -365,7 +389,7 @@ fn no_order_of_two_changes_lets_a_pending_one_reinstate_a_removed_key(rules: &Ru
         create_session_key("lost", "arcade", u64::MAX),
     ] {
         let has_key = |chain: &TestChain| chain.get_account("player0").keys.contains(&key);
-        let (changes, mut base) = (list_key_changes(key), TestChain::with_rules(rules));
+        let (changes, mut base) = (list_key_changes(key.clone()), TestChain::with_rules(rules));
         for _ in 0..2 {
             for (first, second) in changes
                 .iter()
@@ -382,11 +406,11 @@ fn no_order_of_two_changes_lets_a_pending_one_reinstate_a_removed_key(rules: &Ru
                     if has_key(&chain) {
                         let steps = [first, second, &(*sender, action.clone())]
                             .map(|(sender, action)| (*sender, action.name()));
-                        failures.push((key.scope, has_key(&base), steps));
+                        failures.push((key.scope.clone(), has_key(&base), steps));
                     }
                 }
             }
-            base.run_system_action("player0", &AddKey { key });
+            base.run_system_action("player0", &AddKey { key: key.clone() });
         }
     }
     assert_eq!(failures, []);
@@ -475,7 +499,7 @@ fn pending_restriction_is_stale_only_after_its_own_repetition_was_undone(rules: 
     let key = derive_full_key("second");
     let public_key = key.public_key;
     let offer = Sponsorship {
-        contract: parse_name("arcade"),
+        calls: parse_name("arcade").into(),
         player_allowance_us: 1,
     };
     let changes = [
@@ -512,7 +536,15 @@ fn pending_restriction_is_stale_only_after_its_own_repetition_was_undone(rules: 
             "player0",
             [None, Some(offer)].map(|sponsorship| SetSponsorship { sponsorship }),
         ),
-        ("player0", [RemoveKey { public_key }, AddKey { key }]),
+        (
+            "player0",
+            [
+                RemoveKey {
+                    public_key: public_key.id,
+                },
+                AddKey { key },
+            ],
+        ),
     ];
     for (sender, [_, grant]) in &changes {
         assert_eq!(chain.run_system_action(sender, grant).error_code, None);
@@ -552,7 +584,7 @@ fn pending_pause_is_stale_after_a_resumption(rules: &Rules) {
 fn pending_end_of_a_sponsorship_is_stale_after_a_recovery(rules: &Rules) {
     let mut chain = TestChain::with_rules(rules);
     let offer = Sponsorship {
-        contract: parse_name("arcade"),
+        calls: parse_name("arcade").into(),
         player_allowance_us: 1,
     };
     let [start, end] = [Some(offer), None].map(|sponsorship| SetSponsorship { sponsorship });
@@ -568,21 +600,26 @@ fn pending_session_key_survives_up_to_32_removals_of_other_session_keys(rules: &
     let key = create_session_key("new", "arcade", u64::MAX);
     let add_and_remove = |chain: &mut TestChain, key: AccountKey| {
         let public_key = key.public_key;
-        for action in [AddKey { key }, RemoveKey { public_key }] {
+        for action in [
+            AddKey { key },
+            RemoveKey {
+                public_key: public_key.id,
+            },
+        ] {
             assert_eq!(chain.run_system_action("player0", &action).error_code, None);
         }
     };
-    for action in [AddKey { key }, create_key_change(key)] {
+    for action in [AddKey { key: key.clone() }, create_key_change(key.clone())] {
         for is_revoked in [false, true] {
             let mut chain = TestChain::with_rules(rules);
             // A removal before the signature does not count.
-            add_and_remove(&mut chain, key);
+            add_and_remove(&mut chain, key.clone());
             let pending = Transaction {
                 expiry_slot: chain.head.header.slot + 100,
                 ..prepare_change(&chain, "player0", &action)
             };
             if is_revoked {
-                add_and_remove(&mut chain, key);
+                add_and_remove(&mut chain, key.clone());
             }
             for removal_count in 1..=33 {
                 let name = format!("old{removal_count}");
@@ -616,21 +653,32 @@ fn pending_removal_depends_only_on_its_own_key_while_revoked_keys_is_full(rules:
     let other_key = create_session_key("other", "arcade", u64::MAX);
     let remove_and_add = |chain: &mut TestChain, key: AccountKey| {
         let public_key = key.public_key;
-        for action in [RemoveKey { public_key }, AddKey { key }] {
+        for action in [
+            RemoveKey {
+                public_key: public_key.id,
+            },
+            AddKey { key },
+        ] {
             assert_eq!(chain.run_system_action("player0", &action).error_code, None);
         }
     };
     let mut chain = TestChain::with_rules(rules);
-    for key in [key, other_key] {
+    for key in [key.clone(), other_key.clone()] {
         chain.run_system_action("player0", &AddKey { key });
     }
-    remove_and_add(&mut chain, key);
+    remove_and_add(&mut chain, key.clone());
     for _ in 0..31 {
-        remove_and_add(&mut chain, other_key);
+        remove_and_add(&mut chain, other_key.clone());
     }
     let public_key = key.public_key;
-    let pending = prepare_change(&chain, "player0", &RemoveKey { public_key });
-    for (later_key, expected) in [(other_key, None), (key, STALE)] {
+    let pending = prepare_change(
+        &chain,
+        "player0",
+        &RemoveKey {
+            public_key: public_key.id,
+        },
+    );
+    for (later_key, expected) in [(other_key, None), (key.clone(), STALE)] {
         let mut chain = chain.clone();
         remove_and_add(&mut chain, later_key);
         assert_eq!(chain.run_transaction(pending.clone()).error_code, expected);

@@ -48,7 +48,13 @@ fn removal_overrides_only_a_renewal_that_was_not_signed_after_it() {
         derive_full_key("key").public_key,
     );
     let earlier = prepare_change(&chain, "player0", &renewal);
-    let removal = prepare_change(&chain, "player0", &RemoveKey { public_key });
+    let removal = prepare_change(
+        &chain,
+        "player0",
+        &RemoveKey {
+            public_key: public_key.id,
+        },
+    );
     chain.append_block(&[]);
     let later = prepare_change(&chain, "player0", &renewal);
     for (renewal, expected) in [(earlier, None), (later, STALE)] {
@@ -128,7 +134,13 @@ fn digest_that_is_pending_across_the_upgrade_undoes_no_change_before_or_after_it
     let add_and_remove = |chain: &mut TestChain, player| {
         let public_key = derive_full_key("key").public_key;
         execute_action(chain, player, &addition);
-        execute_action(chain, player, &RemoveKey { public_key });
+        execute_action(
+            chain,
+            player,
+            &RemoveKey {
+                public_key: public_key.id,
+            },
+        );
     };
     add_and_remove(&mut chain, "player0");
     switch_rules(&mut chain, Rules::LATEST);

@@ -189,7 +189,7 @@ fn system_action_arguments_are_stable() {
     let actions = [
         CreateAccount {
             name: account,
-            keys: vec![key],
+            keys: vec![key.clone()],
             threshold: 1,
             allowance_us: 2,
             used_us: 3,
@@ -208,14 +208,14 @@ fn system_action_arguments_are_stable() {
         },
         SetKeys {
             account,
-            keys: vec![key],
+            keys: vec![key.clone()],
             threshold: 1,
         },
         AddKey {
             key: create_session_key(),
         },
         RemoveKey {
-            public_key: key.public_key,
+            public_key: key.public_key.id,
         },
         Deploy {
             code: MODULE.to_vec(),
@@ -301,6 +301,7 @@ fn transaction_format_3_is_stable() {
             sponsor: Some(parse_name("arcade")),
             abi_fingerprint: Some(AbiFingerprint([1, 2, 3, 4, 5, 6, 7, 8])),
             incarnation: Some(2),
+            leading_calls: Box::default(),
         },
     };
     let signed = chain.sign_transaction(transaction.clone());
@@ -311,8 +312,16 @@ fn transaction_format_3_is_stable() {
     let call_count_offset = 1 + get_encoded_length(&transaction.sender);
     for (offset, value, expected) in [
         (0, 4, "unsupported format version 4, expected 1 to 3"),
-        (call_count_offset, 0, "transaction has 0 calls, expected 1"),
-        (call_count_offset, 2, "transaction has 2 calls, expected 1"),
+        (
+            call_count_offset,
+            0,
+            "transaction has 0 calls, expected 1 to 8",
+        ),
+        (
+            call_count_offset,
+            9,
+            "transaction has 9 calls, expected 1 to 8",
+        ),
     ] {
         let mut bytes = encode(&transaction);
         bytes[offset] = value;
@@ -393,6 +402,7 @@ fn formats_of_version_2_are_stable() {
         sponsor: Some(contract),
         abi_fingerprint: Some(AbiFingerprint([1, 2, 3, 4, 5, 6, 7, 8])),
         incarnation: None,
+        leading_calls: Box::default(),
     };
     assert_encoding(
         "v2_signed_transaction",
@@ -442,9 +452,10 @@ fn formats_of_version_2_are_stable() {
         can_ban: false,
         can_pause: true,
         actions_per_day: 9,
+        can_raise_allowances: false,
     };
     let sponsorship = Some(Sponsorship {
-        contract,
+        calls: contract.into(),
         player_allowance_us: 10,
     });
     let record = chain.get_account("player0");
@@ -455,7 +466,7 @@ fn formats_of_version_2_are_stable() {
             role,
             window: record.window,
         })),
-        sponsorship,
+        sponsorship: sponsorship.clone(),
         ..record
     };
     assert_encoding("v2_account", &record);
@@ -654,12 +665,12 @@ fn formats_of_version_4_are_stable() {
     let (account, key) = (parse_name("alice"), derive_full_key("alice"));
     let action = SystemAction::SetKeys {
         account,
-        keys: vec![key],
+        keys: vec![key.clone()],
         threshold: 1,
     };
     let record = Account {
         threshold: 2,
-        keys: vec![derive_full_key("bob"), key],
+        keys: vec![derive_full_key("bob"), key.clone()],
         ..Account::default()
     };
     let revision = AccountRevision {
@@ -669,7 +680,7 @@ fn formats_of_version_4_are_stable() {
         deployment_count: 6,
         pause_count: 7,
         restriction_counts: [8, 9, 10, 11, 12, 13],
-        revoked_keys: vec![key.public_key],
+        revoked_keys: vec![key.public_key.id],
     };
     let entry = [
         &state_key::account_revision(&account)[..],

@@ -141,7 +141,7 @@ impl Generator<'_> {
 
 fn create_offer(contract: &str, player_allowance_us: u64) -> SystemAction {
     let sponsorship = Some(Sponsorship {
-        contract: parse_name(contract),
+        calls: parse_name(contract).into(),
         player_allowance_us,
     });
     SystemAction::SetSponsorship { sponsorship }

@@ -60,7 +60,7 @@ fn one_copy_runs_in_a_block_and_on_each_branch() {
     let key = create_session_key("session", "arcade", u64::MAX);
     chain.run_system_action("player0", &SystemAction::AddKey { key });
     let sponsorship = Some(Sponsorship {
-        contract: parse_name("arcade"),
+        calls: parse_name("arcade").into(),
         player_allowance_us: 1_000_000,
     });
     chain.run_system_action("arcade", &SystemAction::SetSponsorship { sponsorship });

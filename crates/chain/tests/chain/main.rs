@@ -3,8 +3,10 @@
 mod abandonment;
 mod abi_fingerprints;
 mod account_bases;
+mod atomic_calls;
 mod billing;
 mod builder;
+mod call_scopes;
 mod change_slots;
 mod cold_state;
 mod contract_draw_limit;
@@ -23,6 +25,7 @@ mod incarnations;
 mod overflows;
 mod owed_calls;
 mod parallel;
+mod passkeys;
 mod protocol_versions;
 mod rejections;
 mod repeated_runs;

@@ -165,7 +165,7 @@ fn builder_takes_results_from_workers_when_one_sponsor_pays_for_all() {
         parse_name("probe"),
     );
     let sponsorship = Some(Sponsorship {
-        contract: sponsor,
+        calls: sponsor.into(),
         player_allowance_us: u64::MAX,
     });
     chain.run_system_action("probe", &SystemAction::SetSponsorship { sponsorship });
@@ -218,7 +218,7 @@ fn parallel_replayer_reports_the_same_error() {
 fn parallel_replayer_checks_the_usage_of_a_sponsor() {
     let (mut chain, contract) = (TestChain::default(), parse_name("probe"));
     let sponsorship = Some(Sponsorship {
-        contract,
+        calls: contract.into(),
         player_allowance_us: u64::MAX,
     });
     chain.run_system_action("probe", &SystemAction::SetSponsorship { sponsorship });

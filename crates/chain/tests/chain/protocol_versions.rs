@@ -132,11 +132,13 @@ fn version_1_knows_nothing_of_version_2() {
             sponsor: Some(account),
             abi_fingerprint: None,
             incarnation: None,
+            leading_calls: Box::default(),
         },
         TransactionOptions {
             sponsor: None,
             abi_fingerprint: Some(AbiFingerprint::ZERO),
             incarnation: None,
+            leading_calls: Box::default(),
         },
     ] {
         let transaction = chain.sign_transaction(Transaction {

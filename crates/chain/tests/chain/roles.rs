@@ -16,6 +16,7 @@ const SIGN_UP: Role = Role {
     can_ban: false,
     can_pause: false,
     actions_per_day: 100,
+    can_raise_allowances: false,
 };
 
 fn set_role(chain: &mut TestChain, account: &str, role: Option<Role>) {
@@ -288,7 +289,7 @@ fn check_recovery_targets(rules: &'static Rules) {
     set_role(&mut chain, "player0", Some(unlimited));
     set_role(&mut chain, "player1", Some(RECOVERY));
     let sponsorship = Some(Sponsorship {
-        contract: parse_name("arcade"),
+        calls: parse_name("arcade").into(),
         player_allowance_us: 1,
     });
     assert_eq!(
@@ -343,21 +344,72 @@ fn version_2_has_no_recovery_right() {
 #[test]
 fn recovery_ends_a_sponsorship_from_version_4_on() {
     let sponsorship = Some(Sponsorship {
-        contract: parse_name("arcade"),
+        calls: parse_name("arcade").into(),
         player_allowance_us: 1,
     });
     for (rules, sender, expected) in [
-        (Rules::V3, "operator", sponsorship),
-        (Rules::V4, "player1", sponsorship),
+        (Rules::V3, "operator", sponsorship.clone()),
+        (Rules::V4, "player1", sponsorship.clone()),
         (Rules::V4, "operator", None),
     ] {
         let mut chain = TestChain::with_rules(rules);
         for (sender, action) in [
-            ("player1", SetSponsorship { sponsorship }),
+            (
+                "player1",
+                SetSponsorship {
+                    sponsorship: sponsorship.clone(),
+                },
+            ),
             (sender, replace_keys("player1")),
         ] {
             assert_eq!(run_action(&mut chain, sender, &action), None);
         }
         assert_eq!(chain.get_account("player1").sponsorship, expected);
     }
+}
+
+#[test]
+fn role_raises_the_allowances_of_players_within_its_limit() {
+    let role = Role {
+        can_create_accounts: false,
+        can_raise_allowances: true,
+        actions_per_day: 2,
+        ..SIGN_UP
+    };
+    let mut chain = TestChain::default();
+    set_role(&mut chain, "player0", Some(role));
+    for name in ["ann", "support"] {
+        run_action(&mut chain, "operator", &create_account(name, 5_000));
+    }
+    set_role(&mut chain, "support", Some(role));
+    for (account, allowance_us, expected) in [
+        ("ann", 9_001, Some(Unauthorized)),
+        ("ann", 4_999, Some(Unauthorized)),
+        ("support", 9_000, Some(Unauthorized)),
+        ("operator", 9_000, Some(Unauthorized)),
+        ("ann", 6_000, None),
+        ("ann", 9_000, None),
+        ("ann", 9_000, Some(RoleLimitExceeded)),
+    ] {
+        let action = SetAllowance {
+            account: parse_name(account),
+            allowance_us,
+        };
+        assert_eq!(
+            run_action(&mut chain, "player0", &action),
+            expected,
+            "{action:?}"
+        );
+    }
+    assert_eq!(chain.get_account("ann").window.allowance_us, 9_000);
+
+    let action = SetRole {
+        account: parse_name("player0"),
+        role: Some(role),
+    };
+    let mut chain = TestChain::with_rules(Rules::V4);
+    assert_eq!(
+        run_action(&mut chain, "operator", &action),
+        Some(InvalidArguments)
+    );
 }

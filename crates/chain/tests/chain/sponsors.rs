@@ -29,7 +29,7 @@ fn create_sponsored_chain(sponsor_allowance_us: u64, player_allowance_us: u64) -
 
 fn set_sponsorship(chain: &mut TestChain, player_allowance_us: Option<u64>) {
     let sponsorship = player_allowance_us.map(|player_allowance_us| Sponsorship {
-        contract: parse_name("probe"),
+        calls: parse_name("probe").into(),
         player_allowance_us,
     });
     let transaction = Transaction {
@@ -334,8 +334,13 @@ fn offer_pays_for_the_start_and_the_end_of_its_contracts_sessions() {
             },
         );
         for (action, is_covered) in [
-            (add_key(session_key), true),
-            (SystemAction::RemoveKey { public_key }, true),
+            (add_key(session_key.clone()), true),
+            (
+                SystemAction::RemoveKey {
+                    public_key: public_key.id,
+                },
+                true,
+            ),
             (
                 add_key(create_session_key("other", "arcade", u64::MAX)),
                 false,

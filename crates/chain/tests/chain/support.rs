@@ -5,10 +5,11 @@ use meterchain_metering::FuelBand;
 use meterchain_metering::window::{Usage, compute_usage};
 use meterchain_state::StateReader;
 use meterchain_testkit::{
-    Step, TestChain, create_steady_clocks, derive_full_key, parse_name, rebuild_block, sign_block,
+    Step, TestChain, create_steady_clocks, derive_full_key, encode_script, parse_name,
+    rebuild_block, sign_block,
 };
 use meterchain_types::{
-    AccountKey, Block, BlockEntry, BlockHeader, GenesisRow, Hash, KeyScope, Receipt, Rules,
+    AccountKey, Block, BlockEntry, BlockHeader, GenesisRow, Hash, LeadingCall, Receipt, Rules,
     SignedTransaction, SystemAction, Transaction, decode, state_key,
 };
 use proptest::test_runner::{Config, RngSeed};
@@ -102,13 +103,8 @@ pub fn advance_slots(chain: &mut TestChain, slot_count: u64) {
 }
 
 pub fn create_session_key(key_name: &str, contract: &str, expiry_slot: u64) -> AccountKey {
-    AccountKey {
-        scope: KeyScope::Session {
-            contract: parse_name(contract),
-            expiry_slot,
-        },
-        ..derive_full_key(key_name)
-    }
+    let public_key = derive_full_key(key_name).public_key;
+    AccountKey::session(public_key, parse_name(contract), expiry_slot)
 }
 
 /// Returns a call of a missing contract with `byte_count` bytes of arguments and the highest limit.
@@ -151,6 +147,29 @@ pub fn deploy_module(chain: &mut TestChain, name: &str, text: &str) {
     let receipt = chain.run_system_action(name, &meterchain_types::SystemAction::Deploy { code });
     assert_eq!(receipt.error_code, None);
     chain.next_slot += chain.head.epoch.parameters.deployment_delay_slots;
+}
+
+/// Returns a transaction of `player0` that runs each script in its contract, `probe` or `callee`.
+pub fn create_calls(chain: &TestChain, calls: &[(&str, &[Step])]) -> Transaction {
+    let ((contract, script), leading_calls) = calls.split_last().unwrap();
+    let mut transaction =
+        chain.create_transaction("player0", contract, "run", encode_script(script));
+    transaction.options.incarnation = Some(0);
+    transaction.options.leading_calls = (leading_calls.iter())
+        .map(|(contract, script)| LeadingCall {
+            contract: parse_name(contract),
+            action: parse_name("run"),
+            args: encode_script(script),
+            abi_fingerprint: None,
+        })
+        .collect();
+    transaction
+}
+
+/// Returns the message with which a node refuses `transaction`, if it does.
+pub fn find_refusal(chain: &TestChain, transaction: &SignedTransaction) -> Option<String> {
+    let admission = chain.head.check_admission(transaction).unwrap();
+    admission.err().map(|refusal| refusal.to_string())
 }
 
 pub fn has_row(chain: &TestChain, contract: &str, key: u8) -> bool {

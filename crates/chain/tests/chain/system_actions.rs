@@ -129,13 +129,13 @@ fn invalid_arguments_fail_with_their_code() {
         ),
         (
             RemoveKey {
-                public_key: derive_full_key("operator").public_key,
+                public_key: derive_full_key("operator").public_key.id,
             },
             InvalidArguments,
         ),
         (
             RemoveKey {
-                public_key: derive_full_key("other").public_key,
+                public_key: derive_full_key("other").public_key.id,
             },
             InvalidArguments,
         ),
@@ -222,7 +222,7 @@ fn operator_needs_its_threshold_of_distinct_keys() {
 fn session_key_is_confined_to_one_contract_until_it_expires_or_is_removed() {
     let mut chain = TestChain::default();
     let key = create_session_key("session", "arcade", chain.next_slot + 2);
-    chain.run_system_action("player0", &AddKey { key });
+    chain.run_system_action("player0", &AddKey { key: key.clone() });
     for (contract, expected) in [("arcade", true), ("probe", false), ("system", false)] {
         assert_eq!(
             is_authorized(&chain, "player0", contract, &["session"]),
@@ -233,7 +233,7 @@ fn session_key_is_confined_to_one_contract_until_it_expires_or_is_removed() {
     revoked.run_system_action(
         "player0",
         &RemoveKey {
-            public_key: key.public_key,
+            public_key: key.public_key.id,
         },
     );
     assert!(!is_authorized(&revoked, "player0", "arcade", &["session"]));

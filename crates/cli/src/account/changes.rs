@@ -3,7 +3,9 @@
 use meterchain_chain::{MAX_ACCOUNT_KEYS, validate_keys};
 use meterchain_crypto::derive_devnet_key;
 use meterchain_server::check_key_is_private;
-use meterchain_types::{AccountKey, KeyScope, Name, PublicKey, SystemAction};
+use meterchain_types::{
+    AccountKey, CallScope, KeyScope, Name, PlayerKey, ScopeEntry, SystemAction,
+};
 
 use crate::options::{Network, get_majority};
 use crate::output::Output;
@@ -15,14 +17,16 @@ use crate::time::FutureTime;
 pub enum ChangeCommand {
     /// Creates an account; the operator or an account with the right signs
     Create(Change<Creation>),
-    /// Sets the CPU allowance per 24 hours; the operator signs
+    /// Sets the CPU allowance per 24 hours; the operator signs, or an account with the right to raise it
     SetAllowance(Change<Allowance>),
     /// Sets the storage quota of the account's contract; the operator signs
     SetQuota(Change<Quota>),
     /// Grants or revokes the right to deploy a contract; the operator signs
     AllowDeploy(Change<DeployPermission>),
-    /// Adds an expiring key that can call only one contract; the account signs
+    /// Adds an expiring key that can call only the listed contracts and actions; the account signs
     AddSessionKey(Change<SessionKey>),
+    /// Adds a full key, and keeps the threshold; the account signs
+    AddKey(Change<AddedKey>),
     /// Removes a full or session key; the account signs
     RemoveKey(Change<RemovedKey>),
     /// Replaces all keys, which ends all sessions; the account signs
@@ -76,6 +80,9 @@ pub struct KeyList {
 pub struct Allowance {
     /// The new allowance in microseconds
     allowance_us: u64,
+    /// The account that signs
+    #[arg(long, value_name = "NAME", default_value = "operator")]
+    sender: Name,
 }
 
 #[derive(clap::Args)]
@@ -96,15 +103,27 @@ pub struct SessionKey {
     /// The session's key, from `key generate`
     #[arg(long)]
     public_key: KeyText,
-    /// The only contract that the key may call
-    #[arg(long, value_name = "NAME")]
-    contract: Name,
+    /// What the key may call; repeat it, or separate the entries with commas
+    #[arg(
+        long = "contract",
+        value_name = "NAME[:ACTION]",
+        value_delimiter = ',',
+        required = true
+    )]
+    calls: Vec<ScopeEntry>,
     /// A delay such as 8h, or a time such as 2027-03-01T09:00:00Z
     #[arg(long = "expires", value_name = "TIME", default_value = "1h")]
     expiry: FutureTime,
-    /// The account that pays, which must sponsor the contract
+    /// The account that pays, which must sponsor one of the contracts
     #[arg(long, value_name = "NAME")]
     sponsor: Option<Name>,
+}
+
+#[derive(clap::Args)]
+pub struct AddedKey {
+    /// The key, from `key generate`, or a passkey
+    #[arg(long)]
+    public_key: KeyText,
 }
 
 #[derive(clap::Args)]
@@ -123,10 +142,16 @@ impl ChangeCommand {
         let network = &submit.network.connect().await?;
         let (sender, action) = match &self {
             Self::Create(change) => (change.details.sender, change.to_action(network).await?),
-            Self::SetAllowance(change) => (Name::OPERATOR, change.to_action()?),
+            Self::SetAllowance(change) => (change.details.sender, change.to_action()?),
             Self::SetQuota(change) => (Name::OPERATOR, change.to_action()),
             Self::AllowDeploy(change) => (Name::OPERATOR, change.to_action()),
             Self::AddSessionKey(change) => (change.name, change.to_action(network).await?),
+            Self::AddKey(Change { name, details, .. }) => {
+                let public_key =
+                    resolve_key(*name, Some(details.public_key), network.is_devnet().await?)?;
+                let key = AccountKey::full(public_key);
+                (*name, SystemAction::AddKey { key })
+            }
             Self::RemoveKey(change) => (change.name, change.to_action()),
             Self::RotateKeys(Change { name, details, .. }) => {
                 (*name, details.to_action(*name, network).await?)
@@ -136,6 +161,7 @@ impl ChangeCommand {
                 details.keys.to_action(*name, network).await?,
             ),
         };
+        network.check_action_exists(&action).await?;
         let mut call = Call::system(sender, &action);
         call.options.sponsor = match &self {
             Self::AddSessionKey(change) => change.details.sponsor,
@@ -154,6 +180,7 @@ impl ChangeCommand {
             | Self::SetQuota(Change { submit, .. })
             | Self::AllowDeploy(Change { submit, .. })
             | Self::AddSessionKey(Change { submit, .. })
+            | Self::AddKey(Change { submit, .. })
             | Self::RemoveKey(Change { submit, .. })
             | Self::RotateKeys(Change { submit, .. })
             | Self::Recover(Change { submit, .. }) => submit,
@@ -209,26 +236,25 @@ impl Change<DeployPermission> {
 impl Change<SessionKey> {
     async fn to_action(&self, network: &Network) -> anyhow::Result<SystemAction> {
         let SessionKey {
-            public_key,
-            contract,
-            expiry,
-            ..
+            public_key, expiry, ..
         } = self.details;
+        let calls = CallScope::new(self.details.calls.clone())?;
         let expiry_slot = expiry.resolve_slot(network.client.get_current_slot())?;
         anyhow::ensure!(
-            contract != Name::SYSTEM,
+            !calls.names_contract(&Name::SYSTEM),
             "a session key cannot call the system contract"
         );
         let public_key = resolve_key(self.name, Some(public_key), network.is_devnet().await?)?;
         let keys = network.get_account(self.name).await?.keys;
         let existing = keys.iter().find(|key| key.public_key == public_key);
         if let Some(KeyScope::Session {
-            contract: other,
+            calls: other,
             expiry_slot,
-        }) = existing.map(|key| key.scope)
+        }) = existing.map(|key| &key.scope)
         {
             anyhow::ensure!(
-                other == contract || expiry_slot < network.client.get_current_slot(),
+                other.entries().iter().all(|entry| calls.includes(entry))
+                    || *expiry_slot < network.client.get_current_slot(),
                 "the key has a session for {other}, which this would end; use a new key, or remove that one first"
             );
         }
@@ -243,13 +269,7 @@ impl Change<SessionKey> {
             "{} has reached the limit of {MAX_ACCOUNT_KEYS} keys; end a session with `meterchain account remove-key`",
             self.name
         );
-        let key = AccountKey {
-            scope: KeyScope::Session {
-                contract,
-                expiry_slot,
-            },
-            ..AccountKey::full(public_key)
-        };
+        let key = AccountKey::session(public_key, calls, expiry_slot);
         Ok(SystemAction::AddKey { key })
     }
 }
@@ -257,7 +277,7 @@ impl Change<SessionKey> {
 impl Change<RemovedKey> {
     fn to_action(&self) -> SystemAction {
         SystemAction::RemoveKey {
-            public_key: self.details.public_key.unverified_key,
+            public_key: self.details.public_key.unverified_key.id,
         }
     }
 }
@@ -289,7 +309,7 @@ impl KeyList {
             .map(|key| resolve_key(name, key, is_devnet).map(AccountKey::full))
             .collect::<Result<_, _>>()?;
         let threshold = self.threshold.unwrap_or(get_majority(keys.len()));
-        validate_keys(&keys, threshold)?;
+        validate_keys(&name, &keys, threshold)?;
         Ok((keys, threshold))
     }
 }
@@ -299,11 +319,11 @@ pub fn resolve_key(
     name: Name,
     public_key: Option<KeyText>,
     is_devnet: bool,
-) -> anyhow::Result<PublicKey> {
+) -> anyhow::Result<PlayerKey> {
     let public_key = public_key.map(|key| key.verify()).transpose()?;
     match public_key {
         _ if is_devnet => {
-            Ok(public_key.unwrap_or_else(|| derive_devnet_key(name.as_str()).public_key()))
+            Ok(public_key.unwrap_or_else(|| derive_devnet_key(name.as_str()).public_key().into()))
         }
         Some(public_key) => check_key_is_private(name, &public_key).map(|()| public_key),
         None => {

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use meterchain_client::{
     AccountInfo, Client, DEFAULT_LIFETIME_SLOTS, ReceiptSummary, TransactionResult,
 };
-use meterchain_types::{AccountKey, Hash, Name, PublicKey, SystemAction};
+use meterchain_types::{AccountKey, Hash, Name, PlayerKey, SystemAction};
 use rayon::prelude::*;
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
@@ -22,7 +22,7 @@ use super::changes::resolve_key;
 use crate::account_file::{AccountFile, AccountRow, Column, RowError, check_row_errors};
 use crate::options::{KeyOptions, Keys, Network, NetworkOptions};
 use crate::output::Output;
-use crate::public_key::has_secret_key;
+use crate::public_key::check_point;
 use crate::submit::Call;
 
 const LOOKUP_CONCURRENCY: usize = 16;
@@ -84,7 +84,7 @@ impl NewAccount {
             Name::OPERATOR,
             &SystemAction::CreateAccount {
                 name,
-                keys: vec![self.key],
+                keys: vec![self.key.clone()],
                 threshold: 1,
                 allowance_us,
                 used_us,
@@ -248,11 +248,11 @@ impl ImportOptions {
 }
 
 /// One in 16 secret keys of other tools is also a valid public key, which `--skip-invalid` would publish.
-fn check_key_column(rows: &[AccountRow], keys: &[anyhow::Result<PublicKey>]) -> anyhow::Result<()> {
+fn check_key_column(rows: &[AccountRow], keys: &[anyhow::Result<PlayerKey>]) -> anyhow::Result<()> {
     let key_count = rows.iter().filter(|row| row.public_key.is_some()).count();
     let invalid_count = (rows.iter().zip(keys))
         .filter_map(|(row, key)| row.public_key.filter(|_| key.is_err()))
-        .filter(|key| !has_secret_key(&key.unverified_key))
+        .filter(|key| check_point(&key.unverified_key).is_err())
         .count();
     anyhow::ensure!(
         invalid_count < 2 || 2 * invalid_count <= key_count,

@@ -18,9 +18,11 @@ fn describe_role(
 ) -> String {
     let creation = format!("create accounts of up to {} us", rights.max_allowance_us);
     let recovery = format!("recover accounts of up to {} us", rights.max_allowance_us);
+    let raise = format!("raise allowances to {} us", rights.max_allowance_us);
     let names = [
         rights.can_create_accounts.then_some(creation.as_str()),
         rights.can_recover.then_some(recovery.as_str()),
+        rights.can_raise_allowances.then_some(raise.as_str()),
         rights.can_ban.then_some("ban"),
         rights.can_pause.then_some("pause"),
     ];
@@ -94,19 +96,16 @@ pub async fn show_account(
     lines.extend(sponsorship.map(|offer| {
         format!(
             "sponsors   {}, with {} us for each player",
-            offer.contract, offer.player_allowance_us
+            offer.calls, offer.player_allowance_us
         )
     }));
     lines.push(format!("threshold  {threshold}"));
-    lines.extend(keys.iter().map(|key| match key.scope {
+    lines.extend(keys.iter().map(|key| match &key.scope {
         KeyScope::Full => format!("key        {} full", KeyText::new(key.public_key)),
-        KeyScope::Session {
-            contract,
-            expiry_slot,
-        } => format!(
-            "key        {} for {contract} until {}",
+        KeyScope::Session { calls, expiry_slot } => format!(
+            "key        {} for {calls} until {}",
             KeyText::new(key.public_key),
-            format_slot_time(expiry_slot)
+            format_slot_time(*expiry_slot)
         ),
     }));
     output.print_result(&network.mark_staleness(response), lines.join("\n"))

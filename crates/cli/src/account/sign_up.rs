@@ -18,7 +18,7 @@ use meterchain_api::{TrustedProxy, find_client_address};
 use meterchain_client::{
     AccountInfo, Client, DEFAULT_LIFETIME_SLOTS, Simulation, TransactionResult, TransactionStatus,
 };
-use meterchain_types::{AccountKey, Hash, Name, PublicKey, SystemAction};
+use meterchain_types::{AccountKey, Hash, Name, PlayerKey, SystemAction};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -123,7 +123,7 @@ fn choose_allowance(sender: &AccountInfo, requested_us: Option<u64>) -> Result<u
     let name = sender.name;
     let rights = (sender.role.as_ref().map(|role| &role.rights))
         .filter(|rights| rights.can_create_accounts && !rights.can_ban && !rights.can_pause)
-        .filter(|rights| !rights.can_recover)
+        .filter(|rights| !rights.can_recover && !rights.can_raise_allowances)
         .filter(|_| name != Name::OPERATOR && !sender.can_deploy)
         .with_context(|| {
             format!(
@@ -248,7 +248,7 @@ fn report_log_error(result: std::io::Result<()>) {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct SignUpRequest {
-    public_key: PublicKey,
+    public_key: PlayerKey,
 }
 
 #[derive(Serialize)]
@@ -405,17 +405,23 @@ impl Service {
         address: IpAddr,
     ) -> Result<SignUpResponse, SignUpError> {
         let mut network = self.network.lock().await.clone();
-        let existing = match timeout(NODE_TIMEOUT, Self::find_account(&network, name, key)).await {
+        let existing = match timeout(
+            NODE_TIMEOUT,
+            Self::find_account(&network, name, key.clone()),
+        )
+        .await
+        {
             Err(_) | Ok(Err(SignUpError::Unavailable(_))) => {
                 network = self.reconnect_network().await?;
-                Self::find_account(&network, name, key).await?
+                Self::find_account(&network, name, key.clone()).await?
             }
             Ok(existing) => existing?,
         };
         if let Some(response) = existing {
             return Ok(response);
         }
-        self.submit_creation(&network, name, key, address).await?;
+        self.submit_creation(&network, name, key.clone(), address)
+            .await?;
         let response = Self::find_account(&network, name, key).await?;
         Ok(response.with_context(|| format!("no node has the new account {name} yet"))?)
     }
@@ -487,7 +493,7 @@ async fn create_account(
             .map_err(|rejection| SignUpError::InvalidKey(anyhow!(rejection.body_text())))?;
         check_point(&public_key).map_err(SignUpError::InvalidKey)?;
         let name: Name =
-            format!("guest-{}", hex::encode(&public_key.0[..NAME_KEY_BYTES])).parse()?;
+            format!("guest-{}", hex::encode(&public_key.id.0[..NAME_KEY_BYTES])).parse()?;
         let name_guard = service.lock_name(name).await;
         // The task outlives a request that is abandoned, as its transaction does.
         let task = tokio::spawn(async move {

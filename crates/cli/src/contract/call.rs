@@ -75,6 +75,7 @@ impl CallOptions {
                 sponsor: self.sponsor,
                 abi_fingerprint,
                 incarnation: None,
+                leading_calls: Box::default(),
             },
         };
         if self.simulate {

@@ -2,12 +2,12 @@
 
 use anyhow::ensure;
 use meterchain_client::AccountInfo;
-use meterchain_types::{Name, PublicKey, SystemAction};
+use meterchain_types::{Name, PlayerKey, SystemAction};
 
 use crate::options::Network;
 use crate::public_key::{check_not_secret, check_point};
 
-fn list_new_keys(action: &SystemAction) -> Vec<PublicKey> {
+fn list_new_keys(action: &SystemAction) -> Vec<PlayerKey> {
     match action {
         SystemAction::CreateAccount { keys, .. } | SystemAction::SetKeys { keys, .. } => {
             keys.iter().map(|key| key.public_key).collect()
@@ -16,7 +16,7 @@ fn list_new_keys(action: &SystemAction) -> Vec<PublicKey> {
         SystemAction::ScheduleEpoch { producers, .. }
         | SystemAction::ChangeEpoch { producers, .. } => producers
             .iter()
-            .map(|producer| producer.public_key)
+            .map(|producer| PlayerKey::from(producer.public_key))
             .collect(),
         _ => Vec::new(),
     }
@@ -37,7 +37,8 @@ pub async fn check_keys(
         ensure!(
             list_account_keys(network, sender)
                 .await?
-                .contains(public_key),
+                .iter()
+                .any(|key| key.id == *public_key),
             "the given value is not a public key of {sender}; `meterchain account show {sender}` lists them"
         );
     }
@@ -46,7 +47,11 @@ pub async fn check_keys(
         return Ok(());
     }
     let producers = network.client.get_chain().await?.producers;
-    let mut known_keys = Vec::from_iter(producers.iter().map(|producer| producer.public_key));
+    let mut known_keys = Vec::from_iter(
+        producers
+            .iter()
+            .map(|producer| PlayerKey::from(producer.public_key)),
+    );
     // A producer that the chain has already must not block a change of the others.
     if matches!(
         action,
@@ -64,7 +69,7 @@ pub async fn check_keys(
     (new_keys.iter()).try_for_each(|key| check_not_secret(key, &known_keys).and(check_point(key)))
 }
 
-async fn list_account_keys(network: &Network, name: Name) -> anyhow::Result<Vec<PublicKey>> {
+async fn list_account_keys(network: &Network, name: Name) -> anyhow::Result<Vec<PlayerKey>> {
     let account: Option<AccountInfo> = network.client.find_account(name).await?;
     let keys = account.into_iter().flat_map(|account| account.keys);
     Ok(keys.map(|key| key.public_key).collect())

@@ -210,6 +210,7 @@ impl RequestEncoder {
                 sponsor,
                 abi_fingerprint,
                 incarnation: None,
+                leading_calls: Box::default(),
             },
         };
         if idempotency_key.is_some() {

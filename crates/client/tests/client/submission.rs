@@ -1,7 +1,5 @@
 use meterchain_client::{ATTEMPTS_PER_URL, Client, TransactionResult, TransactionStatus};
-use meterchain_types::{
-    Authorization, Name, PublicKey, Signature, SignedTransaction, Transaction, Version,
-};
+use meterchain_types::{Authorization, KeyScheme, Name, SignedTransaction, Transaction};
 use serde_json::{Value, json};
 
 use crate::mock_node::{MockNode, Script, create_error};
@@ -29,11 +27,7 @@ async fn submit_transaction(client: &Client) -> TransactionResult {
         expiry_slot: client.get_current_slot() + 120,
         salt: 0,
     };
-    let authorization = Authorization {
-        scheme: Version,
-        public_key: PublicKey::ZERO,
-        signature: Signature::ZERO,
-    };
+    let authorization = Authorization::create_placeholder(KeyScheme::Ed25519);
     let transactions = [SignedTransaction::new(body, vec![authorization])];
     client
         .submit_until_final::<Value>(&transactions)

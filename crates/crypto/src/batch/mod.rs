@@ -120,7 +120,7 @@ impl Batch {
         let mut key_indices = HashMap::with_capacity(items.len());
         let mut transcript = Sha256::new_with_prefix(b"meterchain/batch-weights/v1");
         for (index, (authorization, message)) in items.iter().enumerate() {
-            let key = &authorization.public_key.0;
+            let key = &authorization.public_key.id.0;
             let [commitment, response]: [[u8; 32]; 2] = bytemuck::cast(authorization.signature.0);
             commitments.push(commitment);
             // The group order exceeds 2^252, so the full comparison is rarely needed.

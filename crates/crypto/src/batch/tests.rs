@@ -2,7 +2,7 @@
 //! that wrongly fails is followed by individual verification.
 
 use curve25519_dalek::Scalar;
-use meterchain_types::{Authorization, Hash, Version};
+use meterchain_types::{Authorization, Hash};
 
 use super::*;
 use crate::derive_devnet_key;
@@ -13,11 +13,7 @@ fn create_valid_items() -> Vec<(Authorization, Hash)> {
     let create_item = |index: usize| {
         let key = derive_devnet_key(&format!("player{}", index * index % 61));
         let message = Hash::of_parts(&[&index.to_le_bytes()]);
-        let authorization = Authorization {
-            scheme: Version,
-            public_key: key.public_key(),
-            signature: key.sign(&message),
-        };
+        let authorization = Authorization::from_ed25519(key.public_key(), key.sign(&message));
         (authorization, message)
     };
     (0..BATCH_SIZE).map(create_item).collect()
@@ -88,7 +84,7 @@ fn every_weight_depends_on_every_part_of_every_claim() {
     let valid_items = create_valid_items();
     let original = parse_items(&valid_items);
     let modifications: [fn(&mut (Authorization, Hash)); 4] = [
-        |item| item.0.public_key.0[0] ^= 1,
+        |item| item.0.public_key.id.0[0] ^= 1,
         |item| item.0.signature.0[0] ^= 1,
         |item| item.0.signature.0[32] ^= 1,
         |item| item.1.0[0] ^= 1,

@@ -7,11 +7,11 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use meterchain_crypto::{
     SecretKey, SignatureBackend, TransactionVerifier, derive_devnet_key, sign_transaction,
-    verify_signature,
+    verify_authorization,
 };
 use meterchain_platform::WorkerPool;
 use meterchain_types::{
-    Authorization, Hash, Name, PublicKey, Signature, SignedTransaction, Transaction, Version,
+    Authorization, Hash, Name, PublicKey, Signature, SignedTransaction, Transaction,
 };
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -55,11 +55,7 @@ fn assemble_transaction(
     );
     SignedTransaction::new(
         body,
-        vec![Authorization {
-            scheme: Version,
-            public_key: PublicKey(key),
-            signature,
-        }],
+        vec![Authorization::from_ed25519(PublicKey(key), signature)],
     )
 }
 
@@ -90,13 +86,9 @@ fn assert_verdicts(cases: &[Case], batch_sizes: &[usize]) {
         let message = transaction.compute_signing_message(&CHAIN_ID);
         let authorizations = transaction.authorizations();
         let actual = !authorizations.is_empty()
-            && authorizations.iter().all(|authorization| {
-                verify_signature(
-                    &authorization.public_key,
-                    &message,
-                    &authorization.signature,
-                )
-            });
+            && authorizations
+                .iter()
+                .all(|authorization| verify_authorization(authorization, &message));
         assert_eq!(actual, *expected, "single verification of case {index}");
     }
     for verifier in create_verifiers() {
@@ -260,6 +252,7 @@ fn flip_bit(transaction: &SignedTransaction, bit: usize) -> SignedTransaction {
     modify_authorization(transaction, 0, |authorization| {
         let mut bytes = authorization
             .public_key
+            .id
             .0
             .iter_mut()
             .chain(&mut authorization.signature.0);

@@ -1,5 +1,7 @@
 //! The real time that each sender and each action has recently taken from this node.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
+
 use ahash::HashMap;
 use meterchain_types::{Name, SignedTransaction, Transaction, TransactionId};
 
@@ -34,11 +36,18 @@ const MAX_ACCOUNT_COUNT: usize = 65_536;
 pub(super) const DECAY_PERIOD: u64 = 8;
 const DECAY_DIVISOR: u64 = 8;
 
-/// A contract and one of its actions.
-pub(crate) type ActionKey = (Name, Name);
+/// A contract, one of its actions, and a hash of the calls that precede it. Without that, a slow
+/// leading call would count against every player of the action.
+pub(crate) type ActionKey = (Name, Name, Option<u64>);
 
 pub(crate) fn get_action_key(transaction: &Transaction) -> ActionKey {
-    (transaction.contract, transaction.action)
+    let leading_calls = &transaction.options.leading_calls;
+    let hash = (!leading_calls.is_empty()).then(|| {
+        let mut hasher = DefaultHasher::new();
+        (leading_calls.iter()).for_each(|call| (call.contract, call.action).hash(&mut hasher));
+        hasher.finish()
+    });
+    (transaction.contract, transaction.action, hash)
 }
 
 /// Time that one transaction has caused.
@@ -134,10 +143,7 @@ pub(crate) struct Accounts {
 }
 
 /// Returns the account of `key`, unless it is new and the table is full.
-fn open_account<K: Eq + std::hash::Hash, V: Default>(
-    accounts: &mut HashMap<K, V>,
-    key: K,
-) -> Option<&mut V> {
+fn open_account<K: Eq + Hash, V: Default>(accounts: &mut HashMap<K, V>, key: K) -> Option<&mut V> {
     (accounts.len() < MAX_ACCOUNT_COUNT || accounts.contains_key(&key))
         .then(|| accounts.entry(key).or_default())
 }

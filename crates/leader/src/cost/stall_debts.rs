@@ -12,7 +12,8 @@ use meterchain_metering::compute_draw_allowance_ns;
 use meterchain_types::timing::SLOT;
 use meterchain_types::{Name, Transaction};
 
-use super::{ActionKey, get_action_key};
+/// The contract and the action that draw. No leading call can shed their debt.
+type DrawKey = (Name, Name);
 
 const SLOT_NS: u64 = SLOT.as_nanos() as u64;
 /// After a longer run and its replay, even a block that starts with it is a quarter of a slot late.
@@ -74,8 +75,8 @@ pub(crate) struct StallDebts {
     /// The same debt, from the higher level at which it applies to proven actions too.
     proven_groups: Debts<Group, 25, 8>,
     /// These two postpone calls, which bounds the stalls on slower hardware.
-    actions: Debts<ActionKey, 2, 4>,
-    senders: Debts<(Name, ActionKey), 16, 1>,
+    actions: Debts<DrawKey, 2, 4>,
+    senders: Debts<(Name, DrawKey), 16, 1>,
 }
 
 impl StallDebts {
@@ -102,7 +103,7 @@ impl StallDebts {
             self.groups.add_delay(group, delay_ns);
             self.proven_groups.add_delay(group, delay_ns);
         }
-        let key = get_action_key(transaction);
+        let key = (transaction.contract, transaction.action);
         self.actions.add_delay(key, cost.draw_ns);
         (self.senders).add_delay((transaction.sender, key), cost.draw_ns);
         true
@@ -136,7 +137,7 @@ impl StallDebts {
 
     /// Returns whether `transaction` must wait for a later block.
     pub fn is_postponed(&self, transaction: &Transaction) -> bool {
-        let key = get_action_key(transaction);
+        let key = (transaction.contract, transaction.action);
         self.actions.is_exceeded(&key) || self.senders.is_exceeded(&(transaction.sender, key))
     }
 

@@ -37,7 +37,7 @@ type ExternalKey = (ActionKey, TransactionOptions);
 fn get_external_key(transaction: &Transaction) -> Option<ExternalKey> {
     let options = TransactionOptions {
         incarnation: None,
-        ..transaction.options
+        ..transaction.options.clone()
     };
     (options != TransactionOptions::default()).then(|| (get_action_key(transaction), options))
 }

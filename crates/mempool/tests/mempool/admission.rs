@@ -16,7 +16,7 @@ fn create_sponsored_node() -> TestNode {
     let mut node = TestNode::with_defaults();
     let action = SystemAction::SetSponsorship {
         sponsorship: Some(Sponsorship {
-            contract: "probe".parse().unwrap(),
+            calls: "probe".parse::<meterchain_types::Name>().unwrap().into(),
             player_allowance_us: MAX_CPU_US * 3 / 2,
         }),
     };

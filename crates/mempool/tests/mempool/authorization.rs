@@ -4,7 +4,7 @@ use std::slice::from_ref;
 
 use meterchain_crypto::derive_devnet_key;
 use meterchain_mempool::{MempoolConfig, MempoolStatus};
-use meterchain_types::{AccountKey, KeyScope, Name, SignedTransaction, SystemAction, Version};
+use meterchain_types::{AccountKey, Name, SignedTransaction, SystemAction};
 
 use crate::fixture::*;
 
@@ -19,14 +19,11 @@ fn create_session_node() -> (TestNode, Vec<SignedTransaction>) {
         ..MempoolConfig::default()
     };
     let mut node = TestNode::new(config, 200);
-    let key = AccountKey {
-        scheme: Version,
-        public_key: derive_devnet_key("session").public_key(),
-        scope: KeyScope::Session {
-            contract: "probe".parse().unwrap(),
-            expiry_slot: node.final_state.header.slot + SESSION_SLOTS,
-        },
-    };
+    let key = AccountKey::session(
+        derive_devnet_key("session").public_key(),
+        "probe".parse::<meterchain_types::Name>().unwrap(),
+        node.final_state.header.slot + SESSION_SLOTS,
+    );
     node.execute_system_action(
         get_player_name(LIMITED_PLAYER),
         SystemAction::AddKey { key },
@@ -39,7 +36,9 @@ fn create_session_node() -> (TestNode, Vec<SignedTransaction>) {
 
 fn remove_session_key(node: &mut TestNode) {
     let public_key = derive_devnet_key("session").public_key();
-    let action = SystemAction::RemoveKey { public_key };
+    let action = SystemAction::RemoveKey {
+        public_key: public_key.into(),
+    };
     node.execute_system_action(get_player_name(LIMITED_PLAYER), action);
 }
 

@@ -11,7 +11,7 @@ const SPONSOR: usize = 98;
 
 fn set_offer(node: &mut TestNode, has_offer: bool) {
     let sponsorship = has_offer.then(|| Sponsorship {
-        contract: "probe".parse().unwrap(),
+        calls: "probe".parse::<meterchain_types::Name>().unwrap().into(),
         player_allowance_us: 1_000 * MAX_CPU_US,
     });
     let action = SystemAction::SetSponsorship { sponsorship };

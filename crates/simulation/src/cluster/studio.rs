@@ -192,7 +192,7 @@ fn create_action(change: Change) -> SystemAction {
         },
         Change::Sponsorship(is_sponsoring) => SystemAction::SetSponsorship {
             sponsorship: is_sponsoring.then(|| Sponsorship {
-                contract: get_studio_name(),
+                calls: get_studio_name().into(),
                 player_allowance_us: 10_000_000,
             }),
         },

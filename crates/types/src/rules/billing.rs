@@ -38,6 +38,15 @@ impl TieredPrice {
     }
 }
 
+/// What each signature of a passkey costs. Every node verifies it outside the metered run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PasskeyPrice {
+    /// The time of a verification, which is added to the resource charge.
+    pub charge_us: u64,
+    /// The fuel of the slowest code in that time, so that a block's limits bound both alike.
+    pub fuel: u64,
+}
+
 /// The sizes of owed calls above which a first draw fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OwedCallLimits {

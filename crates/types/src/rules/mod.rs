@@ -4,7 +4,7 @@ mod billing;
 mod commitment;
 mod engine;
 
-pub use self::billing::{OwedCallLimits, ResourceRules, TieredPrice};
+pub use self::billing::{OwedCallLimits, PasskeyPrice, ResourceRules, TieredPrice};
 pub use self::commitment::Commitment;
 pub use self::engine::{
     DrawLimits, EngineRules, FuelCost, FuelSchedule, InstructionPrices, PagePrices, ProtectedFuel,
@@ -60,6 +60,14 @@ pub struct Rules {
     pub has_key_limit_error: bool,
     /// Whether an offer also pays for adding a session key of its contract, and for removing a key.
     pub has_sponsored_sessions: bool,
+    /// Whether a session key or an offer can list several contracts, or single actions.
+    pub has_scope_lists: bool,
+    /// The price of a passkey's signature, if an account can have one.
+    pub passkeys: Option<PasskeyPrice>,
+    /// Whether the state lists the accounts of each full key.
+    pub has_key_index: bool,
+    /// Whether a role can have `can_raise_allowances`.
+    pub has_allowance_roles: bool,
     /// Whether a sponsor is charged at once for the resources that a bill does not cover.
     pub has_sponsor_overdrafts: bool,
     /// Whether a recovery ends the account's sponsorship.
@@ -100,6 +108,10 @@ impl Rules {
         has_change_slots: false,
         has_key_limit_error: false,
         has_sponsored_sessions: false,
+        has_scope_lists: false,
+        passkeys: None,
+        has_key_index: false,
+        has_allowance_roles: false,
         has_sponsor_overdrafts: false,
         ends_sponsorship_on_recovery: false,
         rejects_every_overflow: false,
@@ -131,6 +143,10 @@ impl Rules {
         has_change_slots: false,
         has_key_limit_error: false,
         has_sponsored_sessions: false,
+        has_scope_lists: false,
+        passkeys: None,
+        has_key_index: false,
+        has_allowance_roles: false,
         has_sponsor_overdrafts: false,
         ends_sponsorship_on_recovery: false,
         rejects_every_overflow: false,
@@ -190,6 +206,13 @@ impl Rules {
         }),
         has_key_limit_error: true,
         has_sponsored_sessions: true,
+        has_scope_lists: true,
+        passkeys: Some(PasskeyPrice {
+            charge_us: 100,
+            fuel: 200_000,
+        }),
+        has_key_index: true,
+        has_allowance_roles: true,
         has_sponsor_overdrafts: true,
         resources: Some(ResourceRules::V3),
         ..*Self::V4

@@ -203,6 +203,7 @@ impl TestHost {
             rules: self.rules,
             sender: &parse_name("alice"),
             caller: None,
+            leading_calls: &[],
             contract: &parse_name("game"),
             action,
             args,

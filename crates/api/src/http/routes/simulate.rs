@@ -15,9 +15,8 @@ use meterchain_chain::ChainState;
 use meterchain_models::{Freshness, Simulation, SimulationLog, SimulationWarning, schema};
 use meterchain_platform::{Clocks, CpuClock, WallClock};
 use meterchain_types::{
-    AbiFingerprint, Authorization, BlockEntry, Hash, Name, PublicKey, Refusal, SLOT_DURATION_US,
-    Signature, SignedTransaction, SystemRequest, Transaction, TransactionId, TransactionOptions,
-    Version, decimal,
+    AbiFingerprint, Authorization, BlockEntry, Hash, KeyScheme, Name, Refusal, SLOT_DURATION_US,
+    SignedTransaction, SystemRequest, Transaction, TransactionId, TransactionOptions, decimal,
 };
 use serde::Deserialize;
 use serde_json::json;
@@ -94,6 +93,16 @@ struct UnsignedRequest {
 enum ParsedRequest {
     Unsigned(Box<UnsignedRequest>),
     Signed(SignedTransaction),
+}
+
+impl ParsedRequest {
+    /// Returns the request's authorizations if one is a passkey's, which costs more than the default.
+    fn list_passkey_authorizations(&self) -> Vec<Authorization> {
+        match self {
+            Self::Signed(signed) if signed.count_passkeys() > 0 => signed.authorizations().to_vec(),
+            _ => Vec::new(),
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -186,6 +195,7 @@ pub async fn simulate_transaction(
             let head = job_context.source.get_head();
             freshness.record_head(&head)?;
             let time = SimulationTime::estimate(&job_context, &head);
+            let authorizations = request.list_passkey_authorizations();
             let simulation = match request {
                 ParsedRequest::Signed(signed) => resolve_signed_request(&head.chain_state, &signed),
                 ParsedRequest::Unsigned(request) => {
@@ -194,7 +204,14 @@ pub async fn simulate_transaction(
             }
             .and_then(|transaction| {
                 let limit_us = ATTEMPT_LIMITS_US[attempt];
-                run_simulation(&job_context, &head.chain_state, transaction, time, limit_us)
+                run_simulation(
+                    &job_context,
+                    &head.chain_state,
+                    transaction,
+                    &authorizations,
+                    time,
+                    limit_us,
+                )
             })
             .map_err(|error| match error.body.code.as_str() {
                 "expired" | "internal_error" => error,
@@ -220,6 +237,7 @@ fn run_simulation(
     context: &Context,
     head: &ChainState,
     transaction: Transaction,
+    authorizations: &[Authorization],
     time: SimulationTime,
     limit_us: u64,
 ) -> ApiResult<Option<Simulation>> {
@@ -238,6 +256,7 @@ fn run_simulation(
     let simulation = (services.chain).simulate_until_cancelled(
         head,
         &transaction,
+        authorizations,
         clocks,
         seed,
         &is_cancelled,
@@ -298,7 +317,7 @@ fn parse_request(body: &RequestBody, is_signed: bool) -> ApiResult<ParsedRequest
 /// A transaction without a real key is a draft, in which 0 selects the default limit or expiry.
 fn resolve_signed_request(head: &ChainState, signed: &SignedTransaction) -> ApiResult<Transaction> {
     let mut transaction = signed.body().clone();
-    if (signed.authorizations().iter()).any(|signer| signer.public_key != PublicKey::ZERO) {
+    if (signed.authorizations().iter()).any(|signer| !signer.is_placeholder()) {
         check_admissible(head, signed)?;
         return Ok(transaction);
     }
@@ -320,11 +339,7 @@ fn check_draft(head: &ChainState, transaction: &Transaction, has_limit: bool) ->
         transaction.max_cpu_us = head.epoch.parameters.max_transaction_cpu_us;
     }
     let sender = head.get_account(&transaction.sender)?;
-    let placeholder = Authorization {
-        scheme: Version,
-        public_key: PublicKey::ZERO,
-        signature: Signature::ZERO,
-    };
+    let placeholder = Authorization::create_placeholder(KeyScheme::Ed25519);
     let key_count = sender.map_or(1, |sender| sender.threshold.max(1).into());
     let signed = SignedTransaction::new(transaction, vec![placeholder; key_count]);
     match head.check_admission(&signed)? {
@@ -402,6 +417,7 @@ fn resolve_unsigned_request(
         options: TransactionOptions {
             sponsor,
             abi_fingerprint,
+            leading_calls: Box::default(),
             incarnation: (head.epoch.get_rules()?.has_incarnations)
                 .then_some(head.header.incarnation.number),
         },

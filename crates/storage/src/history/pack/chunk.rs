@@ -9,8 +9,9 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterchain_metering::derive_draw;
 use meterchain_types::{
-    Authorization, BlockEntry, Hash, Input, Name, PublicKey, Receipt, Signature, SignedTransaction,
-    Transaction, TransactionId, Version, encode, encode_into, get_block_time_us,
+    Assertion, Authorization, BlockEntry, Hash, Input, KeyScheme, Name, PlayerKey, PlayerKeyId,
+    Receipt, Signature, SignedTransaction, Transaction, TransactionId, encode, encode_into,
+    get_block_time_us,
 };
 use zstd::bulk::{Compressor, Decompressor};
 
@@ -19,6 +20,8 @@ use crate::history::block_reader::PlainEntry;
 const COMPRESSION_LEVEL: i32 = 3;
 const INTEGER_COLUMN_COUNT: usize = 8;
 const KEY_COLUMN: usize = INTEGER_COLUMN_COUNT - 1;
+/// Marks the signature count of a template that is followed by a [`Passkey`] option for each.
+const HAS_PASSKEYS: u32 = 1 << 31;
 
 thread_local! {
     // Creating a context takes as long as using it for a chunk.
@@ -61,13 +64,35 @@ impl Predictor {
     }
 }
 
+/// What an authorization has besides the bytes of its key and signature, unless it is Ed25519.
+type Passkey = (KeyScheme, Box<Assertion>);
+
+/// An authorization whose key is in the key table.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MaskedAuthorization {
+    key_index: u32,
+    signature: Signature,
+    passkey: Option<Passkey>,
+}
+
+impl MaskedAuthorization {
+    pub fn new(authorization: Authorization, key_index: u32) -> Self {
+        let scheme = authorization.public_key.scheme;
+        Self {
+            key_index,
+            signature: authorization.signature,
+            passkey: authorization.assertion.map(|assertion| (scheme, assertion)),
+        }
+    }
+}
+
 /// An entry with its expiry, times and draws relative to its block, and its keys in the key table.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MaskedEntry {
     /// The start of the entry within its encoded block.
     pub offset: u32,
     body: Transaction,
-    authorizations: Vec<(u32, Signature)>,
+    authorizations: Vec<MaskedAuthorization>,
     receipt: Receipt,
 }
 
@@ -76,7 +101,7 @@ impl MaskedEntry {
     pub fn new(
         entry: PlainEntry,
         id: &TransactionId,
-        authorizations: Vec<(u32, Signature)>,
+        authorizations: Vec<MaskedAuthorization>,
         predictor: Predictor,
     ) -> Self {
         let (offset, mut body, mut receipt) = (entry.range.start, entry.body, entry.receipt);
@@ -103,13 +128,17 @@ impl MaskedEntry {
 
     fn restore_authorizations<E>(
         &self,
-        get_key: impl Fn(u32) -> Result<PublicKey, E>,
+        get_key: impl Fn(u32) -> Result<PlayerKeyId, E>,
     ) -> Result<Vec<Authorization>, E> {
-        let authorizations = self.authorizations.iter().map(|(key_index, signature)| {
+        let authorizations = self.authorizations.iter().map(|masked| {
+            let (scheme, assertion) = masked.passkey.clone().unzip();
             Ok(Authorization {
-                scheme: Version,
-                public_key: get_key(*key_index)?,
-                signature: *signature,
+                public_key: PlayerKey {
+                    scheme: scheme.unwrap_or(KeyScheme::Ed25519),
+                    id: get_key(masked.key_index)?,
+                },
+                signature: masked.signature,
+                assertion,
             })
         });
         authorizations.collect()
@@ -119,7 +148,7 @@ impl MaskedEntry {
     pub fn encode_entry<E>(
         &self,
         predictor: Predictor,
-        get_key: impl Fn(u32) -> Result<PublicKey, E>,
+        get_key: impl Fn(u32) -> Result<PlayerKeyId, E>,
         output: &mut Vec<u8>,
     ) -> Result<(), E> {
         let (body, mut receipt) = (self.restore_body(predictor), self.receipt.clone());
@@ -134,7 +163,7 @@ impl MaskedEntry {
     pub fn restore_entry<E>(
         &self,
         predictor: Predictor,
-        get_key: impl Fn(u32) -> Result<PublicKey, E>,
+        get_key: impl Fn(u32) -> Result<PlayerKeyId, E>,
     ) -> Result<BlockEntry, E> {
         let (body, mut receipt) = (self.restore_body(predictor), self.receipt.clone());
         let transaction = SignedTransaction::new(body, self.restore_authorizations(get_key)?);
@@ -191,14 +220,20 @@ pub fn encode_chunk(entries: &[MaskedEntry]) -> io::Result<Vec<u8>> {
         for (column, value) in columns.iter_mut().zip(values) {
             column.push(value);
         }
-        for (key_index, signature) in &entry.authorizations {
-            columns[KEY_COLUMN].push((*key_index).into());
-            signatures.push(*signature);
+        for authorization in &entry.authorizations {
+            columns[KEY_COLUMN].push(authorization.key_index.into());
+            signatures.push(authorization.signature);
         }
         readings.extend(list_readings(&mut receipt).map(take));
         encode_into(&replace(&mut body.sender, Name::SYSTEM), &mut senders);
         let signature_count = entry.authorizations.len() as u32;
-        encode_into(&(body, signature_count, receipt), &mut templates);
+        let passkeys = entry.authorizations.iter().map(|masked| &masked.passkey);
+        let has_passkeys = passkeys.clone().any(Option::is_some);
+        let flag = if has_passkeys { HAS_PASSKEYS } else { 0 };
+        encode_into(&(body, signature_count | flag, receipt), &mut templates);
+        for passkey in passkeys.filter(|_| has_passkeys) {
+            encode_into(passkey, &mut templates);
+        }
     }
     let compress = |bytes: &[u8]| COMPRESSOR.with_borrow_mut(|context| context.compress(bytes));
     let mut integers: [Vec<u8>; INTEGER_COLUMN_COUNT] = Default::default();
@@ -247,8 +282,18 @@ pub fn decode_chunk(bytes: &[u8], max_count: u32) -> io::Result<Vec<MaskedEntry>
         for reading in list_readings(&mut receipt) {
             *reading = take_next(&mut readings)?;
         }
-        let authorizations = (0..signature_count)
-            .map(|_| Ok((read_column(KEY_COLUMN)? as u32, take_next(&mut signatures)?)))
+        let decode_authorization = |_| {
+            Ok(MaskedAuthorization {
+                key_index: read_column(KEY_COLUMN)? as u32,
+                signature: take_next(&mut signatures)?,
+                passkey: match signature_count & HAS_PASSKEYS {
+                    0 => None,
+                    _ => BorshDeserialize::deserialize(&mut templates)?,
+                },
+            })
+        };
+        let authorizations = (0..signature_count & !HAS_PASSKEYS)
+            .map(decode_authorization)
             .collect::<io::Result<_>>()?;
         Ok(MaskedEntry {
             offset,

@@ -15,7 +15,7 @@ use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterchain_types::{
-    Block, BlockEntry, Certificate, FinalBlock, Hash, PublicKey, SignedHeader, TransactionId,
+    Block, BlockEntry, Certificate, FinalBlock, Hash, PlayerKeyId, SignedHeader, TransactionId,
     encode, encode_into,
 };
 use parking_lot::Mutex;
@@ -33,7 +33,7 @@ use super::totals::BlockTotals;
 
 const BUCKET_BITS: u32 = 10;
 const BUCKET_COUNT: u32 = 1 << BUCKET_BITS;
-const KEY_BYTES: u32 = size_of::<PublicKey>() as u32;
+const KEY_BYTES: u32 = size_of::<PlayerKeyId>() as u32;
 
 fn get_bucket(key: u32) -> u32 {
     key >> (u32::BITS - BUCKET_BITS)
@@ -444,10 +444,10 @@ impl Pack {
         Ok(chunk)
     }
 
-    fn read_key(&self, index: u32) -> Result<PublicKey> {
+    fn read_key(&self, index: u32) -> Result<PlayerKeyId> {
         let loaded = (self.keys.get()).and_then(|keys| keys.as_chunks().0.get(index as usize));
         match loaded {
-            Some(key) => Ok(PublicKey(*key)),
+            Some(key) => Ok(PlayerKeyId(*key)),
             None => {
                 let start = index.saturating_mul(KEY_BYTES);
                 (self.file).read_value(self.header.keys, start..start.saturating_add(KEY_BYTES))

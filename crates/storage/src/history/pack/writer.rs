@@ -7,9 +7,9 @@ use std::mem::take;
 use std::ops::Range;
 
 use ahash::HashMap;
-use meterchain_types::{FinalBlock, PublicKey, Signature, encode, encode_into};
+use meterchain_types::{FinalBlock, PlayerKeyId, encode, encode_into};
 
-use super::chunk::{MaskedEntry, Predictor, decode_chunk, encode_chunk};
+use super::chunk::{MaskedAuthorization, MaskedEntry, Predictor, decode_chunk, encode_chunk};
 use super::index_writer::{TagWriter, encode_index};
 use super::threads::map_in_parallel;
 use super::{Directory, PackHeader, PackedBlock};
@@ -37,7 +37,7 @@ pub(in crate::history) struct PackWriter {
     chunk: Vec<MaskedEntry>,
     chunk_bytes: usize,
     written_count: u32,
-    key_indexes: HashMap<PublicKey, u32>,
+    key_indexes: HashMap<PlayerKeyId, u32>,
     /// The index keys of each entry.
     id_keys: Vec<u32>,
     sender_keys: Vec<u32>,
@@ -46,7 +46,7 @@ pub(in crate::history) struct PackWriter {
 }
 
 /// An entry and its signatures with the indexes of their keys.
-type NumberedEntry = (PlainEntry, Vec<(u32, Signature)>);
+type NumberedEntry = (PlainEntry, Vec<MaskedAuthorization>);
 
 /// Writes the blocks of `heights`, which must not be empty, and returns the header and the file length.
 /// With a `source`, the pack gets an index of tags.
@@ -133,9 +133,9 @@ impl PackWriter {
             let next_index = self.key_indexes.len() as u32;
             let index = self
                 .key_indexes
-                .entry(signed.public_key)
+                .entry(signed.public_key.id)
                 .or_insert(next_index);
-            (*index, signed.signature)
+            MaskedAuthorization::new(signed, *index)
         });
         (entry, authorizations.collect())
     }
@@ -211,7 +211,7 @@ impl PackWriter {
     }
 
     fn append_keys(&mut self) -> Result<RecordLocation> {
-        let mut keys = vec![[0; size_of::<PublicKey>()]; self.key_indexes.len()];
+        let mut keys = vec![[0; size_of::<PlayerKeyId>()]; self.key_indexes.len()];
         for (key, index) in take(&mut self.key_indexes) {
             keys[index as usize] = key.0;
         }

@@ -27,11 +27,8 @@ pub fn create_entry(sender: Name, expiry_slot: u64, salt: u64) -> BlockEntry {
         salt,
         options: Default::default(),
     };
-    let authorization = Authorization {
-        scheme: Version,
-        public_key: PublicKey([salt as u8 % 5; 32]),
-        signature: Signature([salt as u8; 64]),
-    };
+    let authorization =
+        Authorization::from_ed25519(PublicKey([salt as u8 % 5; 32]), Signature([salt as u8; 64]));
     BlockEntry {
         transaction: SignedTransaction::new(body, vec![authorization; 1 + salt as usize % 2]),
         receipt: Receipt {

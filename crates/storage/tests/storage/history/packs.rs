@@ -106,6 +106,34 @@ fn a_roll_takes_at_most_160_bytes_even_with_uniform_senders() {
     assert!(format_3_bytes <= format_1_bytes + 1, "{format_3_bytes}");
 }
 
+#[test]
+fn pack_keeps_passkeys_and_several_calls() {
+    let mut chain = create_chain(1);
+    for height in 1..PACK_BLOCK_COUNT {
+        let entries = (0..6).map(|index| {
+            let mut entry = create_entry("ann".parse().unwrap(), get_block_slot(height + 1), index);
+            let (mut body, mut authorizations) = (
+                entry.transaction.body().clone(),
+                entry.transaction.authorizations().to_vec(),
+            );
+            let passkey = meterchain_testkit::SoftwarePasskey::derive(&index.to_string());
+            authorizations
+                .extend((index % 3 > 0).then(|| passkey.sign_edited(&Hash::ZERO, |_| ())));
+            let call = meterchain_types::LeadingCall {
+                contract: body.contract,
+                action: body.action,
+                args: vec![7],
+                abi_fingerprint: None,
+            };
+            (body.options.incarnation, body.options.leading_calls) = (Some(0), [call].into());
+            entry.transaction = SignedTransaction::new(body, authorizations);
+            entry
+        });
+        chain.push(create_block(chain.last(), entries.collect()));
+    }
+    measure_pack_bytes(chain);
+}
+
 /// Packs usual game actions that name `incarnation`, reads them back, and returns their mean size.
 fn measure_entry_bytes(incarnation: Option<u32>) -> u64 {
     const ENTRY_COUNT: u64 = 2_000;
@@ -116,8 +144,8 @@ fn measure_entry_bytes(incarnation: Option<u32>) -> u64 {
         let entries = (0..ENTRY_COUNT).map(|_| {
             let sender = format!("player{}", rng.random_range(0..60_000));
             let template = create_entry(sender.parse().unwrap(), get_block_slot(height + 1), 0);
-            let mut authorization = template.transaction.authorizations()[0];
-            authorization.public_key.0 = Hash::of_value("key", &sender).0;
+            let mut authorization = template.transaction.authorizations()[0].clone();
+            authorization.public_key.id.0 = Hash::of_value("key", &sender).0;
             rng.fill_bytes(&mut authorization.signature.0);
             let mut body = template.transaction.body().clone();
             (body.salt, body.options.incarnation) = (rng.random(), incarnation);
@@ -141,15 +169,19 @@ fn measure_entry_bytes(incarnation: Option<u32>) -> u64 {
         let entries = entries.collect();
         chain.push(create_block(chain.last(), entries));
     }
+    measure_pack_bytes(chain) / (ENTRY_COUNT * (PACK_BLOCK_COUNT - 1))
+}
+
+/// Packs `chain`, asserts that every block reads back, and returns the size of the pack.
+fn measure_pack_bytes(mut chain: Vec<meterchain_types::FinalBlock>) -> u64 {
     let (file_system, store) = create_store(&chain, &create_config());
     chain.push(create_block(chain.last(), Vec::new()));
     store.append_final(&chain[chain.len() - 1..]).unwrap();
     pack_history(&store).unwrap();
     let pack = file_system.open_file("000000000000.pack").unwrap();
-    let entry_bytes = pack.get_length().unwrap() / (ENTRY_COUNT * (PACK_BLOCK_COUNT - 1));
     assert!(file_system.open_file("0000000000.log").is_err());
     for (height, expected) in (0..).zip(&chain) {
         assert_eq!(store.read_block(height).unwrap().as_ref(), Some(expected));
     }
-    entry_bytes
+    pack.get_length().unwrap()
 }
