@@ -7,7 +7,7 @@
 use meterchain_types::Hash;
 use serde_json::Value;
 
-use crate::decode::{check_consumed, convert_error, decode_to_json, take_bytes};
+use crate::decode::{Decoder, check_consumed, convert_error, decode_to_json, take_bytes};
 use crate::encode::encode_value;
 use crate::{AbiError, Table, Type};
 
@@ -136,6 +136,12 @@ impl Table {
     /// Decodes the value of a row, with the default of each field that it lacks.
     pub fn decode_value(&self, value: &[u8]) -> Result<Value, AbiError> {
         decode_to_json(&self.value, &self.append_defaults(value)?)
+    }
+
+    /// Appends [`Self::decode_value`] to `output` as JSON text, or leaves it unchanged on failure.
+    pub fn write_value(&self, value: &[u8], output: &mut Vec<u8>) -> Result<(), AbiError> {
+        let decode = |decoder: &mut Decoder<'_>| decoder.decode_value(&self.value);
+        Decoder::decode_exactly(&self.append_defaults(value)?, output, decode)
     }
 
     fn describe_part_count(&self, parts: &[Value]) -> AbiError {

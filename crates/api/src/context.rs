@@ -14,6 +14,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::limits::{ClientRateLimiter, ConnectionTable, FairPool, RefusalBudget, WakeModerator};
 use crate::queries::block_loader::BlockLoader;
 use crate::queries::state_source::StateSource;
+use crate::rows::RowHub;
 use crate::services::Services;
 
 const READ_QUEUE_LENGTH: usize = 4_096;
@@ -30,6 +31,7 @@ pub(crate) struct Context {
     pub source: Arc<StateSource>,
     pub block_loader: BlockLoader,
     pub delivery: Delivery,
+    pub rows: RowHub,
     pub wake_moderator: WakeModerator,
     bulk_permits: Semaphore,
     pub is_draining: watch::Sender<bool>,
@@ -51,6 +53,7 @@ impl Context {
         Self {
             chain_id_text: chain_id_text.expect("hex digits are a valid header value"),
             delivery: Delivery::new(chain_state.header.height),
+            rows: RowHub::default(),
             wake_moderator: WakeModerator::default(),
             source: Arc::new(StateSource::new(
                 services.history.clone(),

@@ -11,6 +11,7 @@
 //! |---|---|
 //! | `http` | Connections, routes and sockets |
 //! | `feeds` | One client's submissions, waits and subscriptions |
+//! | `rows` | Row subscriptions, and the feeds that they share |
 //! | `caller`, `context` | A client, and what all clients share |
 //! | `delivery` | Tells clients which final blocks concern them |
 //! | `queries` | `StateSource`: the final head, stored blocks and their indexes |
@@ -28,6 +29,7 @@ mod http;
 mod limits;
 mod payload;
 mod queries;
+mod rows;
 mod services;
 mod trusted_proxies;
 

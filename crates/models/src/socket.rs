@@ -4,7 +4,10 @@ use meterchain_types::{Hash, Name, TransactionId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Block, BlockReference, ErrorBody, ReceiptDetail, TransactionResult, schema};
+use crate::{
+    Block, BlockReference, ErrorBody, ReceiptDetail, RowUpdate, SubscribeRowsRequest,
+    TransactionResult, schema,
+};
 
 /// The path of the WebSocket endpoint.
 pub const SOCKET_PATH: &str = "/v1/socket";
@@ -23,6 +26,9 @@ pub enum ClientMessage {
     /// Starts a subscription.
     #[schema(title = "SubscribeMessage")]
     Subscribe(Box<SubscribeRequest>),
+    /// Starts a subscription to rows.
+    #[schema(title = "SubscribeRowsMessage")]
+    SubscribeRows(Box<SubscribeRowsRequest>),
     /// Ends a subscription.
     #[schema(title = "UnsubscribeMessage")]
     Unsubscribe {
@@ -97,7 +103,7 @@ pub enum ServerMessage {
     /// A submitted or watched transaction is `final`, `expired` or `refused`.
     #[schema(title = "ResultMessage")]
     Result(TransactionResult),
-    /// The reply to `subscribe`.
+    /// The reply to `subscribe` and `subscribe_rows`.
     #[schema(title = "SubscribedMessage")]
     Subscribed(SubscriptionPosition),
     /// One final block with the receipts that match a subscription.
@@ -107,6 +113,17 @@ pub enum ServerMessage {
         subscription: u32,
         /// The block.
         block: Box<Block>,
+    },
+    /// The rows of a subscription, or one final block's changes to them.
+    #[schema(title = "RowsMessage")]
+    Rows(RowUpdate),
+    /// The rows of a subscription are unavailable until its next `rows`, which is a snapshot.
+    #[schema(title = "RowsPausedMessage")]
+    RowsPaused {
+        /// The subscription's number.
+        subscription: u32,
+        /// The cause, which is `index_incomplete`.
+        error: ErrorBody,
     },
     /// The last message of a subscription.
     #[schema(title = "UnsubscribedMessage")]
@@ -149,7 +166,7 @@ pub struct SocketStatus {
     /// Whether a follower's parent, or a producer's peers, answer. A late block then means a
     /// missed slot rather than a partition.
     pub is_connected: bool,
-    /// The position of each open subscription.
+    /// The position of each open subscription, except one to rows that awaits a snapshot.
     pub subscriptions: Vec<SubscriptionPosition>,
 }
 
@@ -161,7 +178,7 @@ pub struct SubscriptionPosition {
     /// Every earlier block of the subscription has been sent or skipped.
     pub next_height: u64,
     /// The block before `next_height`. It can be absent until a subscription that started with
-    /// `from_height` has reached a block.
+    /// `from_height` has reached a block, and is always absent for rows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = schema::BlockReference, required = false)]
     pub after: Option<BlockReference>,

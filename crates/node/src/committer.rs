@@ -108,6 +108,8 @@ impl Committer {
 
     async fn publish_final(&mut self, final_block: &FinalBlock, state: ChainState) {
         let block = &final_block.block;
+        // The listener reads the block's writes from the store.
+        self.state_store.finalize(&block.header, &state.state);
         self.listener.publish_final(final_block, &state);
         debug!(
             height = block.header.height,
@@ -115,7 +117,6 @@ impl Committer {
             entry_count = block.entries.len(),
             "finalized a block"
         );
-        self.state_store.finalize(&block.header, &state.state);
         self.published_height = block.header.height;
         // The handler ends only with the node.
         let _ = self.published_blocks.send((block.clone(), state)).await;

@@ -1,5 +1,6 @@
 //! The writes of one `apply` call, and the list of them that leads to a state.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use meterchain_types::LocalFault;
@@ -10,7 +11,7 @@ use crate::Record;
 /// Writes in key order. Each is a byte, 1 for a value or 0 for a removal, followed by a record.
 pub struct ChangeSet {
     encoded: Vec<u8>,
-    /// The start of each change. Only reads at a past height need it.
+    /// The start of each change. Only searches by key need it.
     offsets: OnceLock<Vec<usize>>,
 }
 
@@ -31,7 +32,7 @@ impl<'a> Change<'a> {
 
 impl ChangeSet {
     /// Sorts and encodes `writes`, whose keys must be distinct.
-    pub(crate) fn from_writes<'a>(
+    pub fn from_writes<'a>(
         writes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>,
     ) -> Result<Self, LocalFault> {
         let mut writes = Vec::from_iter(writes);
@@ -64,24 +65,52 @@ impl ChangeSet {
         std::iter::from_fn(move || Change::read(&mut input))
     }
 
+    /// Returns the indexes of all changes.
+    pub fn get_indexes(&self) -> Range<usize> {
+        0..self.get_offsets().len()
+    }
+
+    /// Returns the key and the new value of the change at `index`. A removal has no value.
+    pub fn get_write(&self, index: usize) -> (&[u8], Option<&[u8]>) {
+        let Change { record, is_present } = self.read_change(self.get_offsets()[index]);
+        (record.key, is_present.then_some(record.value))
+    }
+
+    /// Splits `indexes` at the first key for which `is_before` is false.
+    pub fn split_indexes(
+        &self,
+        indexes: Range<usize>,
+        is_before: impl Fn(&[u8]) -> bool,
+    ) -> [Range<usize>; 2] {
+        let count = self.get_offsets()[indexes.clone()]
+            .partition_point(|offset| is_before(self.read_change(*offset).record.key));
+        let index = indexes.start.saturating_add(count);
+        [indexes.start..index, index..indexes.end]
+    }
+
     /// Splits the changes at the first key for which `is_before` is false.
     pub(crate) fn partition(
         &self,
         is_before: impl Fn(&[u8]) -> bool,
     ) -> [impl DoubleEndedIterator<Item = Change<'_>>; 2] {
-        let offsets = self.offsets.get_or_init(|| {
+        let read_change = |offset: &usize| self.read_change(*offset);
+        (self.split_indexes(self.get_indexes(), is_before))
+            .map(|indexes| self.get_offsets()[indexes].iter().map(read_change))
+    }
+
+    fn get_offsets(&self) -> &[usize] {
+        self.offsets.get_or_init(|| {
             let mut input = &self.encoded[..];
             let read_offset = || {
                 let offset = self.encoded.len().saturating_sub(input.len());
                 Change::read(&mut input).map(|_| offset)
             };
             std::iter::from_fn(read_offset).collect()
-        });
-        let read_change = |offset: &usize| {
-            Change::read(&mut &self.encoded[*offset..]).expect("an offset starts a change")
-        };
-        let index = offsets.partition_point(|offset| is_before(read_change(offset).record.key));
-        [&offsets[..index], &offsets[index..]].map(|offsets| offsets.iter().map(read_change))
+        })
+    }
+
+    fn read_change(&self, offset: usize) -> Change<'_> {
+        Change::read(&mut &self.encoded[offset..]).expect("an offset starts a change")
     }
 }
 

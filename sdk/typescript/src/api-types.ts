@@ -385,6 +385,40 @@ export interface components {
         }
       | {
           /**
+           * Format: uint64
+           * @description The height at which the client has the query's rows. It then gets the changes since.
+           */
+          after_height?: number | null;
+          /** @description The contract that has the table. */
+          contract: components["schemas"]["Name"];
+          /**
+           * Format: int32
+           * @description The incarnation in which it got them. It is required with `after_height`.
+           */
+          incarnation?: number | null;
+          /** @description Only the row with this key: an array of its parts, or the part itself if there is only one. */
+          key?: unknown;
+          /**
+           * Format: int32
+           * @description Only this many first rows. By default there is no limit, and more than 100,000 are an error.
+           */
+          limit?: number | null;
+          /** @description Only the rows with these leading key parts, in the same form. */
+          prefix?: unknown;
+          /** @description Whether `limit` counts from the greatest key. The default is false. */
+          reverse?: boolean | null;
+          /**
+           * Format: int32
+           * @description A number that no other open subscription of the connection has.
+           */
+          subscription: number;
+          /** @description The table or the index. */
+          table: string;
+          /** @enum {string} */
+          type: "subscribe_rows";
+        }
+      | {
+          /**
            * Format: int32
            * @description The subscription's number.
            */
@@ -591,6 +625,11 @@ export interface components {
        */
       time_us: number;
       used_us_after: components["schemas"]["Decimal"] | null;
+    };
+    /** @description A row of a subscription. */
+    IdentifiedRow: components["schemas"]["Row"] & {
+      /** @description The stored key after the table's name. Ids sort as text in the order of the table. */
+      id: components["schemas"]["Hex"];
     };
     /** @description What a key may authorize. */
     KeyScope:
@@ -961,6 +1000,30 @@ export interface components {
       /** @description The rows in key order. */
       rows: components["schemas"]["Row"][];
     };
+    /** @description All rows of a subscription after one final block, or that block's changes to them. */
+    RowUpdate: {
+      /**
+       * Format: uint64
+       * @description The height of the block.
+       */
+      height: number;
+      /**
+       * Format: int32
+       * @description The incarnation of the block's branch.
+       */
+      incarnation: number;
+      /** @description Whether `rows` replaces all earlier rows. */
+      is_snapshot: boolean;
+      /** @description The ids of the rows that were deleted, or that have left the `limit`. */
+      removed: components["schemas"]["Hex"][];
+      /** @description The new and the changed rows, in the order of their ids. */
+      rows: components["schemas"]["IdentifiedRow"][];
+      /**
+       * Format: int32
+       * @description The subscription's number.
+       */
+      subscription: number;
+    };
     /** @description `contract` for all of its actions, or `contract:action`. */
     ScopeEntry: string;
     /** @description A receipt in the form that the `receipts` parameter selects. */
@@ -1005,7 +1068,7 @@ export interface components {
            *     only while its receipts and feeds are current.
            */
           stale: boolean;
-          /** @description The position of each open subscription. */
+          /** @description The position of each open subscription, except one to rows that awaits a snapshot. */
           subscriptions: components["schemas"]["SubscriptionPosition"][];
           /** @enum {string} */
           type: "status";
@@ -1024,7 +1087,7 @@ export interface components {
       | {
           /**
            * @description The block before `next_height`. It can be absent until a subscription that started with
-           *     `from_height` has reached a block.
+           *     `from_height` has reached a block, and is always absent for rows.
            */
           after?: components["schemas"]["BlockReference"];
           /**
@@ -1050,6 +1113,42 @@ export interface components {
           subscription: number;
           /** @enum {string} */
           type: "block";
+        }
+      | {
+          /**
+           * Format: uint64
+           * @description The height of the block.
+           */
+          height: number;
+          /**
+           * Format: int32
+           * @description The incarnation of the block's branch.
+           */
+          incarnation: number;
+          /** @description Whether `rows` replaces all earlier rows. */
+          is_snapshot: boolean;
+          /** @description The ids of the rows that were deleted, or that have left the `limit`. */
+          removed: components["schemas"]["Hex"][];
+          /** @description The new and the changed rows, in the order of their ids. */
+          rows: components["schemas"]["IdentifiedRow"][];
+          /**
+           * Format: int32
+           * @description The subscription's number.
+           */
+          subscription: number;
+          /** @enum {string} */
+          type: "rows";
+        }
+      | {
+          /** @description The cause, which is `index_incomplete`. */
+          error: components["schemas"]["ErrorBody"];
+          /**
+           * Format: int32
+           * @description The subscription's number.
+           */
+          subscription: number;
+          /** @enum {string} */
+          type: "rows_paused";
         }
       | {
           /** @description Absent after `to_height` and after `unsubscribe`. */
@@ -1159,7 +1258,7 @@ export interface components {
        *     only while its receipts and feeds are current.
        */
       stale: boolean;
-      /** @description The position of each open subscription. */
+      /** @description The position of each open subscription, except one to rows that awaits a snapshot. */
       subscriptions: components["schemas"]["SubscriptionPosition"][];
     };
     /** @description An account's offer to pay for other accounts' calls. */
@@ -1213,11 +1312,44 @@ export interface components {
       /** @description The value of any topic field of that event. */
       topic?: string | null;
     };
+    /** @description The number, the query and the start of a row subscription. */
+    SubscribeRowsRequest: {
+      /**
+       * Format: uint64
+       * @description The height at which the client has the query's rows. It then gets the changes since.
+       */
+      after_height?: number | null;
+      /** @description The contract that has the table. */
+      contract: components["schemas"]["Name"];
+      /**
+       * Format: int32
+       * @description The incarnation in which it got them. It is required with `after_height`.
+       */
+      incarnation?: number | null;
+      /** @description Only the row with this key: an array of its parts, or the part itself if there is only one. */
+      key?: unknown;
+      /**
+       * Format: int32
+       * @description Only this many first rows. By default there is no limit, and more than 100,000 are an error.
+       */
+      limit?: number | null;
+      /** @description Only the rows with these leading key parts, in the same form. */
+      prefix?: unknown;
+      /** @description Whether `limit` counts from the greatest key. The default is false. */
+      reverse?: boolean | null;
+      /**
+       * Format: int32
+       * @description A number that no other open subscription of the connection has.
+       */
+      subscription: number;
+      /** @description The table or the index. */
+      table: string;
+    };
     /** @description Where a subscription resumes. */
     SubscriptionPosition: {
       /**
        * @description The block before `next_height`. It can be absent until a subscription that started with
-       *     `from_height` has reached a block.
+       *     `from_height` has reached a block, and is always absent for rows.
        */
       after?: components["schemas"]["BlockReference"];
       /**

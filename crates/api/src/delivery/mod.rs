@@ -22,6 +22,7 @@ use tokio::sync::Notify;
 
 use self::registry::Registry;
 pub use self::task::deliver_blocks;
+pub use self::wake_queue::WakeQueue;
 pub use self::watchers::Notice;
 use self::watchers::Watchers;
 use crate::limits::Lease;

@@ -32,6 +32,7 @@ use crate::http::io_threads::IoThreads;
 use crate::http::routes::{create_cors_layer, create_router};
 use crate::http::tls::TlsIdentity;
 use crate::limits::{Connection, Peer, Resource};
+use crate::rows::update_feeds;
 use crate::trusted_proxies::{is_trusted, mask_interface_id};
 
 /// A connection is closed after this long without a request, or without reading its response.
@@ -74,6 +75,7 @@ pub async fn serve_connections(context: Arc<Context>, listener: TcpListener) -> 
         deliver_blocks(&context.source, &context.delivery, &context.connections).await
     };
     tasks.spawn_on(deliver(context.clone()), handle);
+    tasks.spawn_on(update_feeds(context.clone()), handle);
     if let Some(tls) = tls.clone() {
         let context = context.clone();
         tasks.spawn_on(

@@ -6,6 +6,7 @@ pub(crate) mod block_loader;
 pub(crate) mod branch_check;
 pub(crate) mod final_head;
 pub(crate) mod indexed_block;
+pub(crate) mod indexes;
 pub(crate) mod postings;
 pub(crate) mod receipts;
 pub(crate) mod state_source;

@@ -15,7 +15,7 @@ use crate::server::{
 
 /// Finalizes a block, resumes after it as the incarnation `number`, and finalizes one more. Returns
 /// the first of them, and the last of five that the recovery has abandoned, a day ahead.
-fn recover_chain(server: &mut TestServer, number: u32) -> (FinalBlock, FinalBlock) {
+pub fn recover_chain(server: &mut TestServer, number: u32) -> (FinalBlock, FinalBlock) {
     let kept = server.finalize_block(&[]);
     let mut branch = server.chain.clone();
     branch.next_slot += 172_800;

@@ -12,6 +12,8 @@ mod openapi;
 mod parameters;
 mod private_access;
 mod reads;
+mod row_client;
+mod row_subscriptions;
 mod server;
 mod simulation;
 mod slow_reads;

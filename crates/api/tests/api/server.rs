@@ -14,6 +14,7 @@ use meterchain_api::{Api, ApiConfig, Services, SyncPhase};
 use meterchain_chain::ChainState;
 use meterchain_mempool::{Admission, AdmissionConfig, Mempool, MempoolConfig};
 use meterchain_platform::{Clocks, CpuClock, SystemClock, read_boot_time};
+use meterchain_state::State;
 use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem, StateStore};
 use meterchain_testkit::{ARCADE_CODE, TestChain};
 use meterchain_types::{Block, FinalBlock, Hash, SignedTransaction};
@@ -33,6 +34,8 @@ pub struct TestServer {
     pub history: HistoryStore,
     pub disk: Arc<FaultyDisk>,
     pub state_store: StateStore,
+    /// The store has the writes of each state that descends from this one.
+    pub empty_state: State,
     pub mempool: Mempool,
     pub client: Client,
     pub url: String,
@@ -120,6 +123,7 @@ pub fn run_with_history(
         }])
         .unwrap();
     let state_store = StateStore::open(Arc::new(MemoryFileSystem::default())).unwrap();
+    let empty_state = state_store.get_empty_state();
     state_store.finalize(&chain.head.header, &chain.head.state);
     let mempool = Mempool::new(mempool_config, chain.head.clone());
 
@@ -166,6 +170,7 @@ pub fn run_with_history(
             history,
             disk,
             state_store,
+            empty_state,
             mempool,
             client: create_client(),
             url,
@@ -262,22 +267,28 @@ impl TestServer {
         }
     }
 
-    /// Finalizes a block without informing the mempool.
-    pub fn publish_block(&mut self, transactions: &[SignedTransaction]) -> FinalBlock {
+    fn append_block(&mut self, transactions: &[SignedTransaction]) -> FinalBlock {
         let block = self.chain.append_final_block(transactions);
         assert_eq!(block.block.entries.len(), transactions.len());
         self.history
             .append_final(std::slice::from_ref(&block))
             .unwrap();
+        block
+    }
+
+    /// Finalizes a block without informing the mempool.
+    pub fn publish_block(&mut self, transactions: &[SignedTransaction]) -> FinalBlock {
+        let block = self.append_block(transactions);
         self.api.publish_final(&block, &self.chain.head);
         block
     }
 
     pub fn finalize_block(&mut self, transactions: &[SignedTransaction]) -> FinalBlock {
-        let block = self.publish_block(transactions);
-        self.mempool.apply_final(&block.block, &self.chain.head);
+        let block = self.append_block(transactions);
         self.state_store
             .finalize(&block.block.header, &self.chain.head.state);
+        self.api.publish_final(&block, &self.chain.head);
+        self.mempool.apply_final(&block.block, &self.chain.head);
         block
     }
 

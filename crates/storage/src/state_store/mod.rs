@@ -10,6 +10,7 @@ mod record;
 mod sorter;
 
 use std::{
+    ops::RangeInclusive,
     path::Path,
     sync::{
         Arc, Weak,
@@ -18,7 +19,8 @@ use std::{
 };
 
 use meterchain_state::{
-    Checkpoint, Lease, PageWriter, Pager, PastState, SegmentIds, State, StoredState, Stream,
+    ChangeSet, Checkpoint, Lease, PageWriter, Pager, PastState, SegmentIds, State, StoredState,
+    Stream,
 };
 use meterchain_types::{LocalFault, SignedHeader};
 use parking_lot::Mutex;
@@ -221,13 +223,30 @@ impl StateStore {
             Some(header) if header.height == height => {
                 return Ok(Some(latest.state.clone().into()));
             }
-            Some(header) if header.height > height => latest.past_heights.find_height(height),
+            Some(header) if header.height > height => {
+                latest.past_heights.find_heights(height, height)
+            }
             _ => None,
         };
         drop(latest);
         let load =
             |past: past_heights::PastHeight| past.load(&self.0.segments, &self.0.change_cache);
         past_height.map(load).transpose()
+    }
+
+    /// Returns the writes of the final block `height`, oldest first, or `None` if they are not
+    /// retained. It may read from the disk.
+    pub fn read_changes_at(&self, height: u64) -> Result<Option<Vec<Arc<ChangeSet>>>, LocalFault> {
+        let block = self.0.latest.lock().past_heights.find_block(height);
+        (block.map(|block| block.load_changes(&self.0.segments, &self.0.change_cache))).transpose()
+    }
+
+    /// Returns whether the contents and the writes of `heights` are retained, and few enough for
+    /// repeated reads to find them in memory.
+    pub fn can_cache_heights(&self, heights: RangeInclusive<u64>) -> bool {
+        let (first_height, last_height) = heights.into_inner();
+        let past = (self.0.latest.lock().past_heights).find_heights(first_height, last_height);
+        past.is_some_and(|past| past.fits_cache())
     }
 
     /// Returns the lowest height for which [`Self::read_state_at`] has a result.

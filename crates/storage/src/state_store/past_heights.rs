@@ -29,6 +29,14 @@ impl BlockChanges {
         }
     }
 
+    /// Returns the bytes that [`Self::load`] reads unless they are cached.
+    fn count_stored_bytes(&self) -> usize {
+        match &*self.0.lock() {
+            ChangeSetLocation::Unstored(_) => 0,
+            ChangeSetLocation::Stored(location, _) => location.length as usize,
+        }
+    }
+
     fn load(
         &self,
         reader: &dyn PageReader,
@@ -73,16 +81,30 @@ pub(super) struct PastHeight {
 }
 
 impl PastHeight {
+    /// Returns whether the cache can hold its changes beside those of another reader.
+    pub fn fits_cache(&self) -> bool {
+        let sizes = (self.changes.iter()).map(|changes| changes.count_stored_bytes());
+        sizes.sum::<usize>() <= CACHE_BYTES / 2
+    }
+
+    pub fn load_changes(
+        &self,
+        reader: &dyn PageReader,
+        cache: &ChangeCache,
+    ) -> Result<Vec<Arc<ChangeSet>>, LocalFault> {
+        (self
+            .changes
+            .iter()
+            .map(|changes| changes.load(reader, cache)))
+        .collect()
+    }
+
     pub fn load(
         self,
         reader: &dyn PageReader,
         cache: &ChangeCache,
     ) -> Result<PastState, LocalFault> {
-        let change_sets = self
-            .changes
-            .iter()
-            .map(|changes| changes.load(reader, cache));
-        let change_sets: Vec<_> = change_sets.collect::<Result<_, _>>()?;
+        let change_sets = self.load_changes(reader, cache)?;
         Ok(PastState::new(self.base, change_sets))
     }
 }
@@ -142,13 +164,22 @@ impl PastHeights {
         }
     }
 
-    /// Returns the parts of `height`, which must not exceed that of the last block.
-    pub fn find_height(&self, height: u64) -> Option<PastHeight> {
-        let (base_height, base) = self.bases.range(..=height).next_back()?;
-        let blocks = self.changes.range(base_height + 1..height + 1);
+    /// Returns the base of `first_height` and the changes from there to `last_height`, which must not
+    /// exceed the height of the last block.
+    pub fn find_heights(&self, first_height: u64, last_height: u64) -> Option<PastHeight> {
+        let (base_height, base) = self.bases.range(..=first_height).next_back()?;
+        let blocks = self.changes.range(base_height + 1..last_height + 1);
         Some(PastHeight {
             base: base.clone(),
             changes: blocks.flat_map(|(_, changes)| changes).cloned().collect(),
+        })
+    }
+
+    /// Returns only the changes of the block `height`, with the base whose lease keeps them.
+    pub fn find_block(&self, height: u64) -> Option<PastHeight> {
+        Some(PastHeight {
+            base: self.bases.range(..height).next_back()?.1.clone(),
+            changes: self.changes.get(&height)?.clone(),
         })
     }
 }

@@ -40,6 +40,11 @@ fn append_api_metrics(scope: &RequestScope, text: &mut String) -> prometheus::Re
         "The memory of the waits for admitted transactions",
         connections.get_total(Resource::WaitBytes),
     )?;
+    add_gauge(
+        "row_queries",
+        "The distinct queries of the open row subscriptions",
+        scope.context.rows.count_feeds(),
+    )?;
     let help = "Connections closed to keep a resource within its limit";
     let evictions = IntCounterVec::new(
         Opts::new("meterchain_api_evictions_total", help),

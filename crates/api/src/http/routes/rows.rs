@@ -15,6 +15,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::http::extract::{PageLimit, Path, Query};
 use crate::http::pinned_state::{PinnedState, read_pinned};
 use crate::http::request_scope::RequestScope;
+use crate::queries::indexes::{is_index_complete, report_incomplete_index};
 
 /// A page ends early once its stored values exceed this size.
 const MAX_PAGE_BYTES: usize = 256 << 10;
@@ -167,27 +168,15 @@ fn refuse_incomplete_index(
     contract: Name,
     index: Option<&Index>,
 ) -> ApiResult<()> {
-    let Some(index) = index else {
-        return Ok(());
-    };
-    let progress_key = state_key::row(&contract, &index.encode_progress_key());
-    let progress = read_pinned!(scope, pinned, |state| state.get(&progress_key))?;
-    let has_rows = |prefix: &[u8]| -> ApiResult<bool> {
-        let prefix = state_key::row(&contract, prefix);
-        Ok(!read_pinned!(scope, pinned, |state| state.scan(&prefix, None, 1))?.is_empty())
-    };
-    if index.is_complete(progress.as_deref(), has_rows)? {
-        return Ok(());
+    match (
+        index,
+        read_pinned!(scope, pinned, |state| is_index_complete(
+            state, contract, index
+        ))?,
+    ) {
+        (Some(index), false) => Err(report_incomplete_index(contract, &index.name)),
+        _ => Ok(()),
     }
-    let message = format!(
-        "index {} is new or has changed, and lacks rows until `meterchain contract build-indexes {contract}` has completed it",
-        index.name
-    );
-    Err(ApiError::new(
-        StatusCode::CONFLICT,
-        "index_incomplete",
-        message,
-    ))
 }
 
 fn describe_row(table: &Table, row_key: &[u8], value: &[u8]) -> Row {

@@ -5,6 +5,7 @@ mod buffered_io;
 mod channel;
 mod frame_meter;
 mod input_pacer;
+mod row_subscriptions;
 mod session;
 
 pub use session::serve_socket;

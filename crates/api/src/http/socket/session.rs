@@ -11,7 +11,7 @@ use futures::FutureExt;
 use hyper::upgrade::OnUpgrade;
 use meterchain_models::{
     ClientMessage, ReceiptDetail, ServerMessage, SocketStatus, SubscribeRequest,
-    SubscriptionPosition, TransactionStatus,
+    SubscribeRowsRequest, SubscriptionPosition, TransactionStatus,
 };
 use meterchain_types::{Refusal, SignedTransaction, decode};
 use serde::Deserialize;
@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_tungstenite::tungstenite::Message;
 
 use super::channel::{Channel, SessionEnd, SessionResult};
+use super::row_subscriptions::RowSubscriptions;
 use crate::caller::Caller;
 use crate::config::MAX_BATCH_SIZE;
 use crate::delivery::Inbox;
@@ -43,6 +44,7 @@ struct Session {
     channel: Channel,
     tracker: TransactionTracker,
     subscriptions: Vec<NumberedSubscription>,
+    rows: RowSubscriptions,
     /// The delivered height at which every subscription was last caught up.
     caught_up_height: Option<u64>,
     /// The highest height that the client has required.
@@ -91,6 +93,7 @@ impl Session {
             caller,
             caught_up_height: None,
             subscriptions: Vec::new(),
+            rows: RowSubscriptions::default(),
             required_height: min_height,
             sent_height: 0,
             last_write_time: Instant::now(),
@@ -137,7 +140,8 @@ impl Session {
 
     fn get_heartbeat_time(&self) -> Instant {
         let report_times = self.subscriptions.iter().map(|entry| entry.report_time);
-        report_times.fold(self.last_write_time, Instant::min) + HEARTBEAT_INTERVAL
+        (report_times.chain(self.rows.iter_report_times())).fold(self.last_write_time, Instant::min)
+            + HEARTBEAT_INTERVAL
     }
 
     /// Sends the decided results and one block of each subscription. Returns whether more can be
@@ -157,11 +161,15 @@ impl Session {
         let marked_height = self.tracker.inbox.marked_height.load(Ordering::Relaxed);
         let can_continue =
             self.caught_up_height < Some(marked_height) && self.send_subscribed_blocks().await?;
+        let (caller, inbox) = (&self.caller, &self.tracker.inbox);
+        let has_row_backlog = (self.rows)
+            .send_messages(caller, inbox, &mut self.channel, &mut self.sent_height)
+            .await?;
         if self.channel.has_output() {
             self.last_write_time = Instant::now();
             self.channel.flush_output().await?;
         }
-        Ok(can_continue)
+        Ok(can_continue || has_row_backlog)
     }
 
     /// Returns whether a subscription that is not blocked has more to send.
@@ -324,11 +332,13 @@ impl Session {
                 Ok(())
             }
             Ok(ClientMessage::Subscribe(request)) => self.add_subscription(*request),
+            Ok(ClientMessage::SubscribeRows(request)) => self.add_row_subscription(*request),
             Ok(ClientMessage::Unsubscribe { subscription }) => {
-                let Some(index) = self.find_subscription(subscription) else {
+                if !self.has_subscription(subscription) {
                     return Ok(());
-                };
-                self.subscriptions.remove(index);
+                }
+                (self.subscriptions).retain(|entry| entry.number != subscription);
+                self.rows.remove_subscription(subscription);
                 self.queue_unsubscribed(subscription, None)
             }
             Ok(ClientMessage::GetStatus {}) => self.queue_status(),
@@ -339,7 +349,7 @@ impl Session {
             // An invalid filter ends only its own subscription.
             Err(error) => match serde_json::from_slice(text) {
                 Ok(MessageSummary::Subscribe { subscription })
-                    if self.find_subscription(subscription).is_none() =>
+                    if !self.has_subscription(subscription) =>
                 {
                     self.queue_unsubscribed(subscription, Some(error))
                 }
@@ -348,16 +358,51 @@ impl Session {
         }
     }
 
-    fn find_subscription(&self, number: u32) -> Option<usize> {
-        (self.subscriptions.iter()).position(|entry| entry.number == number)
+    fn has_subscription(&self, number: u32) -> bool {
+        (self.subscriptions.iter()).any(|entry| entry.number == number)
+            || self.rows.has_subscription(number)
+    }
+
+    fn check_number_unused(&self, number: u32) -> ApiResult<()> {
+        match self.has_subscription(number) {
+            true => Err(ApiError::malformed(format!(
+                "subscription {number} is already open"
+            ))),
+            false => Ok(()),
+        }
+    }
+
+    fn check_subscription_count(&self) -> ApiResult<()> {
+        match self.subscriptions.len() + self.rows.count_subscriptions() < MAX_SUBSCRIPTION_COUNT {
+            true => Ok(()),
+            false => Err(ApiError::rate_limited(format!(
+                "the connection has reached its limit of {MAX_SUBSCRIPTION_COUNT} subscriptions"
+            ))),
+        }
+    }
+
+    fn add_row_subscription(&mut self, request: SubscribeRowsRequest) -> SessionResult {
+        let position = SubscriptionPosition {
+            subscription: request.subscription,
+            next_height: (request.after_height).map_or(0, |height| height.saturating_add(1)),
+            after: None,
+        };
+        self.check_number_unused(position.subscription)?;
+        let (inbox, min_height) = (
+            &self.tracker.inbox,
+            self.required_height.max(self.sent_height),
+        );
+        let result = (self.check_subscription_count())
+            .and_then(|()| (self.rows).add_subscription(&self.caller, inbox, request, min_height));
+        match result {
+            Ok(()) => (self.channel).queue_message(&ServerMessage::Subscribed(position)),
+            Err(error) => self.queue_unsubscribed(position.subscription, Some(error)),
+        }
     }
 
     fn add_subscription(&mut self, request: SubscribeRequest) -> SessionResult {
         let number = request.subscription;
-        if self.find_subscription(number).is_some() {
-            let message = format!("subscription {number} is already open");
-            return Err(ApiError::malformed(message).into());
-        }
+        self.check_number_unused(number)?;
         let subscription = match self.start_subscription(request) {
             Ok(subscription) => subscription,
             Err(error) => return self.queue_unsubscribed(number, Some(error)),
@@ -376,11 +421,7 @@ impl Session {
     }
 
     fn start_subscription(&self, request: SubscribeRequest) -> ApiResult<Subscription> {
-        if self.subscriptions.len() >= MAX_SUBSCRIPTION_COUNT {
-            return Err(ApiError::rate_limited(format!(
-                "the connection has reached its limit of {MAX_SUBSCRIPTION_COUNT} subscriptions"
-            )));
-        }
+        self.check_subscription_count()?;
         check_height_range(request.from_height, request.to_height)?;
         let (context, inbox) = (&self.caller.context, self.tracker.inbox.clone());
         let applied_height = context.source.get_head().chain_state.header.height;
@@ -418,6 +459,7 @@ impl Session {
             entry.report_time = now;
             entry.update_position()
         });
+        let positions = positions.chain(self.rows.report_positions(freshness.incarnation));
         let status = SocketStatus {
             chain_id: context.services.chain.id(),
             protocol_version: head.chain_state.epoch.protocol_version,
@@ -451,5 +493,6 @@ impl NumberedSubscription {
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 enum MessageSummary {
+    #[serde(alias = "subscribe_rows")]
     Subscribe { subscription: u32 },
 }
