@@ -118,6 +118,15 @@ impl Budget {
 
     pub fn subtract_entry(self, entry: &BlockEntry) -> Result<Self, InvalidBlock> {
         let (id, cost) = (entry.transaction.id(), ResourceCost::of_entry(entry));
+        // R13 limits where a scheduled call can start, and the block must hold it whatever it then uses.
+        if entry.transaction.is_scheduled() {
+            return Ok(Self {
+                fuel: self.fuel.saturating_sub(cost.fuel),
+                bytes: self.bytes.saturating_sub(cost.bytes),
+                cold_keys: self.cold_keys.saturating_sub(cost.cold_keys),
+                ..self
+            });
+        }
         let budget = self.subtract_cost(id, cost)?;
         match entry.receipt.outcome() {
             Outcome::Rejected => budget.subtract_rejection(id, cost),

@@ -1,5 +1,7 @@
 //! Builds a block: executes transactions and records their inputs.
 
+mod scheduled_calls;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -55,6 +57,8 @@ struct RecordedBatch {
     native_code_transaction_ids: Arc<BTreeSet<TransactionId>>,
     checked_abis: CheckedAbis,
     stopped_runs: StoppedRuns,
+    /// Whether the batch is the due scheduled call.
+    is_scheduled: bool,
     kind: RunKind,
 }
 
@@ -124,6 +128,10 @@ impl Batch for RecordedBatch {
         is_cancelled: &dyn Fn() -> bool,
     ) -> Result<Attempt, BlockError> {
         let transaction = &self.transactions[index];
+        if transaction.is_scheduled() != self.is_scheduled {
+            let id = transaction.id();
+            return Err(InvalidBlock::UnexpectedScheduledCall { id }.into());
+        }
         check_sponsor_exposure(environment.rules, transaction, &sender).map_err(|refusal| {
             InvalidBlock::InvalidTransaction {
                 id: transaction.id(),
@@ -140,6 +148,9 @@ impl Batch for RecordedBatch {
         }
         let mut watchdog = Watchdog::new(is_cancelled);
         watchdog.set_kind(self.kind, &*self.is_view_nullified);
+        if self.is_scheduled {
+            watchdog.set_mandatory(scheduled_calls::MAX_SCHEDULED_RUN_NS);
+        }
         watchdog.set_limited_contracts_slow(self.are_limited_contracts_slow);
         let has_other_producers = environment.epoch.producers.len() > 1;
         if has_other_producers && !self.native_code_transaction_ids.contains(&transaction.id()) {
@@ -236,6 +247,8 @@ pub struct BlockBuilder {
     native_code_transaction_ids: Arc<BTreeSet<TransactionId>>,
     checked_abis: CheckedAbis,
     entries: Vec<BlockEntry>,
+    /// Set while [`Self::execute_scheduled_calls`] runs a call.
+    is_call_scheduled: bool,
     is_full: bool,
 }
 
@@ -279,6 +292,7 @@ impl BlockBuilder {
             slow_contracts: Arc::default(),
             are_limited_contracts_slow: false,
             is_view_nullified: Arc::new(|| false),
+            is_call_scheduled: false,
             is_full: false,
         })
     }
@@ -347,6 +361,7 @@ impl BlockBuilder {
         mut is_limit_reached: impl FnMut(BlockUsage, RunCost) -> bool,
         mut is_late: impl FnMut() -> bool,
     ) -> Result<BatchReport<'_, 'a>, LocalFault> {
+        self.finish_scheduled_calls()?;
         let mut runs: Vec<RunReport> = Vec::with_capacity(transactions.len());
         let first_index = self.entries.len();
         let mut remaining: &[_] = &[];
@@ -362,6 +377,7 @@ impl BlockBuilder {
             native_code_transaction_ids: Arc::clone(&self.native_code_transaction_ids),
             checked_abis: self.checked_abis.clone(),
             stopped_runs: self.block.shared.chain.stopped_runs.clone(),
+            is_scheduled: self.is_call_scheduled,
             kind: RunKind::First,
         };
         let mut executor = Executor::new(&self.block.shared, batch);
@@ -454,13 +470,16 @@ impl BlockBuilder {
         output: RecordedOutput,
         run_cost: RunCost,
     ) -> Result<RunStatus, LocalFault> {
-        let required = output.required_cost;
+        let required = match self.is_call_scheduled {
+            true => ResourceCost::default(),
+            false => output.required_cost,
+        };
         let entry = BlockEntry {
             transaction: transaction.clone(),
             receipt: output.receipt,
         };
         let (id, budget) = (transaction.id(), self.block.budget);
-        if entry.receipt.outcome() == Outcome::Rejected {
+        if entry.receipt.outcome() == Outcome::Rejected && !self.is_call_scheduled {
             let (shared, cost) = (&self.block.shared, ResourceCost::of_entry(&entry));
             if !budget.admits_rejection(shared.rules, id, cost) {
                 (shared.chain.omitted_rejections).record_cost(id, cost, shared.context.slot);
@@ -508,13 +527,15 @@ impl BlockBuilder {
         self.block.start_root()
     }
 
-    /// Discards the block and returns its transactions in order.
+    /// Discards the block and returns its signed transactions in order.
     pub fn into_transactions(self) -> impl Iterator<Item = SignedTransaction> {
-        self.entries.into_iter().map(|entry| entry.transaction)
+        let transactions = self.entries.into_iter().map(|entry| entry.transaction);
+        transactions.filter(|transaction| !transaction.is_unsigned())
     }
 
     /// Computes the state root and signs the header.
-    pub fn seal(self) -> Result<(Block, ChainState), LocalFault> {
+    pub fn seal(mut self) -> Result<(Block, ChainState), LocalFault> {
+        self.finish_scheduled_calls()?;
         let chain_id = self.block.shared.chain.id;
         let head = self.block.seal(self.seed_proof, |header| {
             self.keys

@@ -223,7 +223,7 @@ impl Chain {
         let unverified: Vec<_> = entries
             .iter()
             .map(|entry| &entry.transaction)
-            .filter(|transaction| !is_verified(transaction))
+            .filter(|transaction| !transaction.is_unsigned() && !is_verified(transaction))
             .collect();
         match self
             .verifier

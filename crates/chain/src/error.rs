@@ -64,10 +64,20 @@ pub enum InvalidBlock {
         recorded: String,
         expected: String,
     },
+    #[error("transaction {id} is not the scheduled call that is due at its position")]
+    UnexpectedScheduledCall { id: TransactionId },
+    #[error(
+        "the block has room for the due call of {contract}.{action} under key {key}, but lacks it"
+    )]
+    MissingScheduledCall {
+        contract: Name,
+        action: Name,
+        key: u64,
+    },
 }
 
 impl InvalidBlock {
-    /// Returns the number of the broken rule, `"R1"` to `"R12"`, as in
+    /// Returns the number of the broken rule, `"R1"` to `"R13"`, as in
     /// `docs/reference/protocol.md`.
     pub fn rule(&self) -> &'static str {
         match self {
@@ -79,6 +89,7 @@ impl InvalidBlock {
             Self::InvalidSeedProof { .. } | Self::WrongDraw { .. } => "R8",
             Self::LimitExceeded { .. } => "R11",
             Self::CommitmentMismatch { .. } => "R12",
+            Self::UnexpectedScheduledCall { .. } | Self::MissingScheduledCall { .. } => "R13",
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The state transition: builds blocks, replays them and checks the validity rules R1 to R12.
+//! The state transition: builds blocks, replays them and checks the validity rules R1 to R13.
 //!
 //! [`BlockBuilder`] and [`BlockReplayer`] run the same code, [`execution`], and differ only in
 //! their input source. Replay is a pure function of the parent [`ChainState`] and the block.
@@ -37,6 +37,7 @@ mod replay_observer;
 mod replayed_batch;
 mod replayer;
 mod scan_index;
+pub mod scheduled;
 mod seed_check;
 mod shared_sums;
 mod simulation;

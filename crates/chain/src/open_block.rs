@@ -24,6 +24,7 @@ use crate::commit_log::WriteCounts;
 use crate::error::find_differing_field;
 use crate::execution::Environment;
 use crate::executor::MAX_RUN_AHEAD;
+use crate::scheduled::DueCalls;
 use crate::versioned_map::{Position, Reader};
 use crate::{BlockError, Chain, ChainState, InvalidBlock, records};
 
@@ -86,6 +87,10 @@ impl SharedBlock {
         if self.parent.history.contains(&id) {
             return Err(InvalidBlock::DuplicateTransaction { id }.into());
         }
+        // R13 takes the place of R2, and is checked at the call's turn.
+        if transaction.is_scheduled() {
+            return Ok(Account::default());
+        }
         let sender = records::read_account(state, &transaction.sender)?;
         check_transaction(
             transaction,
@@ -112,6 +117,8 @@ pub(crate) struct OpenBlock {
     schedule: LeaderSchedule,
     pub time_range: TimeRange,
     pub budget: Budget,
+    /// `None` once no scheduled call can follow.
+    pub due_calls: Option<DueCalls>,
     ids: IndexSet<TransactionId, RandomState>,
     hasher: BodyHasher,
     /// The parent's state under this block's rules.
@@ -204,6 +211,13 @@ impl OpenBlock {
             schedule,
             time_range,
             budget: Budget::new(parent, rules, height, slot),
+            due_calls: DueCalls::find(
+                rules,
+                &parent.epoch.parameters,
+                (&parent.state, parent.header.seed()),
+                slot,
+                incarnation.number,
+            )?,
             ids: IndexSet::with_capacity_and_hasher(expected_entry_count, RandomState::new()),
             hasher: BodyHasher::default(),
             base_state,

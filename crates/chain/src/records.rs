@@ -22,6 +22,17 @@ pub fn read_account(state: &impl StateReader, name: &Name) -> Result<Option<Acco
     with_name_key(ACCOUNT_PREFIX, name, |key| read_record(state, key))
 }
 
+/// Returns the account of the sender of `transaction`. That of a scheduled call has none, and counts as empty.
+pub fn read_sender(
+    state: &impl StateReader,
+    transaction: &meterchain_types::Transaction,
+) -> Result<Option<Account>, LocalFault> {
+    match transaction.is_scheduled() {
+        true => Ok(Some(Account::default())),
+        false => read_account(state, &transaction.sender),
+    }
+}
+
 /// Returns the revision of the account `name`.
 pub fn read_account_revision(
     state: &impl StateReader,

@@ -13,6 +13,7 @@ use crate::execution::Environment;
 use crate::executor::Executor;
 use crate::open_block::OpenBlock;
 use crate::replayed_batch::{ReplayedBatch, to_block_error};
+use crate::scheduled::DueCalls;
 use crate::seed_check::SeedCheck;
 use crate::{BlockError, Chain, ChainState, InvalidBlock, VerifiedEntries};
 
@@ -120,6 +121,11 @@ impl BlockReplayer {
             if early_root_index == Some(index) {
                 self.block.start_root()?;
             }
+            if self.block.due_calls.is_some() || entry.transaction.is_scheduled() {
+                self.block.shared.writes.flush_sums();
+                let state = executor.get_state(index);
+                DueCalls::check_entry(&mut self.block.due_calls, &state, Some(entry))?;
+            }
             self.block.check_duplicate(entry.transaction.id())?;
             self.block.budget = self.block.budget.subtract_entry(entry)?;
             if is_cancelled() {
@@ -176,9 +182,11 @@ impl BlockReplayer {
     }
 
     /// Checks `header` against the replayed entries and returns the chain state after the block.
-    pub fn finish(self, header: &SignedHeader) -> Result<ChainState, BlockError> {
+    pub fn finish(mut self, header: &SignedHeader) -> Result<ChainState, BlockError> {
         self.check_producer(header)?;
         check_incarnation(header, self.block.shared.incarnation)?;
+        let state = self.block.shared.get_state();
+        DueCalls::check_entry(&mut self.block.due_calls, &state, None)?;
         let (block, chunks) = (self.block, self.chunks);
         let workers = block.shared.chain.workers.clone();
         let seed_check = SeedCheck {

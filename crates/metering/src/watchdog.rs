@@ -87,6 +87,8 @@ pub struct Watchdog<'a> {
     limit: Option<TimeLimit>,
     cost: RunCost,
     max_fuel: u64,
+    /// See [`Self::set_mandatory`].
+    mandatory_limit_ns: Option<u64>,
     requires_shared_code: bool,
     are_limited_contracts_slow: bool,
 }
@@ -102,6 +104,7 @@ impl<'a> Watchdog<'a> {
             limit: None,
             cost: RunCost::default(),
             max_fuel: u64::MAX,
+            mandatory_limit_ns: None,
             requires_shared_code: false,
             are_limited_contracts_slow: false,
         }
@@ -132,6 +135,12 @@ impl<'a> Watchdog<'a> {
     pub fn set_kind(&mut self, kind: RunKind, is_view_nullified: &'a dyn Fn() -> bool) {
         self.leader = Some((kind, is_view_nullified));
         self.cost.has_drawn = kind == RunKind::Repeated;
+    }
+
+    /// Declares that the block needs the run's receipt, so that neither a limit nor a nullified view
+    /// abandons it. It ends as `time_exceeded` at the first checkpoint after `limit_ns` that permits that.
+    pub fn set_mandatory(&mut self, limit_ns: u64) {
+        self.mandatory_limit_ns = Some(limit_ns);
     }
 
     fn get_kind(&self) -> Option<RunKind> {
@@ -202,6 +211,10 @@ impl<'a> Watchdog<'a> {
 
     /// See [`TimeLimit::check_cost`].
     fn check_limit(&mut self) -> Result<bool, AbandonReason> {
+        if let Some(limit_ns) = self.mandatory_limit_ns {
+            self.record_interval();
+            return Ok(self.cost.elapsed_ns > limit_ns);
+        }
         let is_too_late_to_repeat = self.get_kind() == Some(RunKind::First)
             && self.cost.has_drawn
             && self.cost.elapsed_ns > MAX_REPEATED_NS;

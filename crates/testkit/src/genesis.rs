@@ -140,7 +140,7 @@ pub fn add_emitter_contract(genesis: &mut Genesis) {
     });
 }
 
-fn create_account(name: &str) -> GenesisAccount {
+pub(crate) fn create_account(name: &str) -> GenesisAccount {
     GenesisAccount {
         name: parse_name(name),
         keys: vec![derive_full_key(name)],

@@ -13,6 +13,7 @@ mod passkey;
 mod probe;
 mod rebuild;
 mod test_chain;
+mod timer;
 mod workload;
 
 pub use clock::{create_scripted_clocks, create_steady_clocks};
@@ -25,4 +26,5 @@ pub use passkey::SoftwarePasskey;
 pub use probe::{Step, compile_probe, encode_script};
 pub use rebuild::{rebuild_block, sign_block};
 pub use test_chain::TestChain;
+pub use timer::{TimerCommand, add_timer_contract};
 pub use workload::{Mix, Workload};

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::slice;
 
 use meterchain_chain::execution::{Environment, execute_with_allowance};
-use meterchain_chain::records::read_account;
+use meterchain_chain::records::read_sender;
 use meterchain_chain::{Chain, ChainState};
 use meterchain_crypto::ProducerKeys;
 use meterchain_metering::{Checkpoint, CheckpointKind, InputSource, MeterValue};
@@ -99,7 +99,7 @@ pub fn rebuild_block(parent: &ChainState, header: &mut BlockHeader, entries: &mu
         receipt,
     } in entries
     {
-        let sender = read_account(&state, &transaction.sender)
+        let sender = read_sender(&state, transaction)
             .unwrap()
             .expect("the sender exists");
         let claimed_allowance_us = if receipt.error_code == Some(ErrorCode::AllowanceExceeded) {

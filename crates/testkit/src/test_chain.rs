@@ -172,6 +172,7 @@ impl TestChain {
     /// Builds the next block without appending it.
     pub fn build_block(&self, transactions: &[SignedTransaction]) -> (Block, ChainState) {
         let mut builder = self.start_block();
+        builder.execute_scheduled_calls(|_| false).unwrap();
         builder.execute(transactions).unwrap();
         builder.seal().unwrap()
     }

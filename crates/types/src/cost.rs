@@ -35,6 +35,16 @@ impl ResourceCost {
         }
     }
 
+    /// Returns what is left of each resource after `other`.
+    #[must_use]
+    pub fn saturating_sub(self, other: Self) -> Self {
+        Self {
+            fuel: self.fuel.saturating_sub(other.fuel),
+            bytes: self.bytes.saturating_sub(other.bytes),
+            cold_keys: self.cold_keys.saturating_sub(other.cold_keys),
+        }
+    }
+
     /// Returns the sum of each resource.
     #[must_use]
     pub fn saturating_add(self, other: Self) -> Self {

@@ -33,6 +33,7 @@ mod player_key;
 mod receipt;
 mod refusal;
 mod rules;
+mod scheduled_call;
 mod slot;
 pub mod state_key;
 mod system_action;
@@ -76,6 +77,10 @@ pub use player_key::{
 pub use receipt::{ErrorCode, Event, FailedCall, Input, LeadingResult, Outcome, Receipt};
 pub use refusal::Refusal;
 pub use rules::*;
+pub use scheduled_call::{
+    SCHEDULE_QUEUE_PREFIX, SCHEDULED_CALL_PREFIX, ScheduledCall, ScheduledCallFailure,
+    ScheduledCallId,
+};
 pub use slot::{
     MAX_LIFETIME_SLOTS, PRECISION, SEED_HISTORY_LENGTH, SLOT_DURATION_US, WINDOW_SLOTS,
     get_block_time_us, get_slot,

@@ -155,6 +155,8 @@ pub enum ErrorCode {
     DrawLimitExceeded,
     /// A call other than the last of its transaction drew random bytes. It needs protocol version 5.
     DrawBeforeLastCall,
+    /// A scheduled call drew random bytes. It needs protocol version 5.
+    ScheduledDraw,
 }
 
 impl ErrorCode {

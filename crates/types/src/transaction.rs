@@ -378,6 +378,12 @@ impl SignedTransaction {
             .count()
     }
 
+    /// Returns whether it has no signature. Only a block can hold such a transaction, and replay
+    /// checks that the chain itself asks for it.
+    pub fn is_unsigned(&self) -> bool {
+        self.0.authorizations.is_empty()
+    }
+
     /// Returns the canonical encoding, signatures included.
     pub fn as_bytes(&self) -> &[u8] {
         &self.0.encoded
@@ -397,7 +403,8 @@ impl SignedTransaction {
                 "transaction size {byte_count} exceeds {MAX_TRANSACTION_BYTES} bytes"
             ));
         }
-        if !(1..=MAX_AUTHORIZATIONS).contains(&authorization_count) {
+        let is_from_chain = self.is_unsigned() && self.is_scheduled();
+        if !(is_from_chain || (1..=MAX_AUTHORIZATIONS).contains(&authorization_count)) {
             return Err(format!(
                 "transaction has {authorization_count} signatures, expected 1 to {MAX_AUTHORIZATIONS}"
             ));

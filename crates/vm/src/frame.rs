@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use meterchain_types::{ErrorCode, Event, FuelCost, FuelSchedule, Hash, Name};
+use meterchain_types::{ErrorCode, Event, FuelCost, FuelSchedule, Hash, Name, ScheduledCallId};
 
 use crate::limits::*;
 use crate::session::Session;
@@ -127,6 +127,25 @@ impl<'a, 'session> Frame<'a, 'session> {
             .compute_fuel(key_len.saturating_add(value_len));
         (self.session)
             .charge_fuel(fuel.saturating_add(prices.write_long_key.compute_fuel(excess_len)))
+    }
+
+    fn replace_scheduled_call(
+        &mut self,
+        action: &[u8],
+        key: u64,
+        call: Option<(u64, &[u8])>,
+    ) -> Result<bool, Halt> {
+        let id = ScheduledCallId {
+            contract: *self.contract,
+            action: Name::from_bytes(action).map_err(|_| ErrorCode::UnknownAction)?,
+            key,
+        };
+        // The writes are the record, and the previous and the new position in the queue.
+        for value_len in [call.map_or(0, |(_, args)| args.len()), 0, 0] {
+            self.session.charge_whole_path()?;
+            self.charge_cost(self.session.prices.write_row, value_len)?;
+        }
+        self.session.host.replace_scheduled_call(&id, call)
     }
 
     /// Its price and outcome do not depend on whether the message is kept.
@@ -496,6 +515,32 @@ impl Frame<'_, '_> {
         self.call_result = Frame::new(self.session, &contract, args).run_action(action)?;
         self.session.callers.pop();
         Ok(self.call_result.len().try_into().map_err(to_fault)?)
+    }
+
+    pub fn schedule_call(
+        &mut self,
+        memory: GuestMemory<'_>,
+        action: u32,
+        action_len: u32,
+        key: u64,
+        slot: u64,
+        args: u32,
+        args_len: u32,
+    ) -> Result<(), Halt> {
+        let action = memory.read_bytes(action, action_len, DATA)?;
+        let args = memory.read_bytes(args, args_len, DATA)?;
+        (self.replace_scheduled_call(action, key, Some((slot, args)))).map(drop)
+    }
+
+    pub fn cancel_scheduled_call(
+        &mut self,
+        memory: GuestMemory<'_>,
+        action: u32,
+        action_len: u32,
+        key: u64,
+    ) -> Result<i32, Halt> {
+        let action = memory.read_bytes(action, action_len, DATA)?;
+        Ok(self.replace_scheduled_call(action, key, None)?.into())
     }
 
     pub fn read_call_result(

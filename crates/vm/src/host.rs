@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use meterchain_types::{
     CallReceipt, ErrorCode, Event, FailedCall, Hash, LeadingCall, LeadingResult, LocalFault, Name,
-    Rules,
+    Rules, ScheduledCallId,
 };
 
 use crate::{CodeUse, LogEntry, ModuleSize};
@@ -60,6 +60,25 @@ pub struct Execution {
     pub reserved_fuel: Option<u64>,
     /// What [`Host::extend_reservation`] added, which `reserved_fuel` does not include.
     pub extension_fuel: u64,
+}
+
+impl Execution {
+    /// Returns the execution of something that has used `fuel` and entered no contract.
+    pub fn without_contract(result: Result<Vec<u8>, ErrorCode>, fuel: u64) -> Self {
+        Self {
+            result,
+            leading_results: Vec::new(),
+            fuel,
+            events: Vec::new(),
+            failed_calls: Vec::new(),
+            calls: Vec::new(),
+            event_count_before_draw: 0,
+            logs: Vec::new(),
+            has_drawn: false,
+            reserved_fuel: None,
+            extension_fuel: 0,
+        }
+    }
 }
 
 /// A row's value. A usual one needs no allocation.
@@ -148,6 +167,14 @@ pub trait Host {
         prefix: &[u8],
         cursor: Option<&[u8]>,
     ) -> Result<Option<Bytes>, Halt>;
+
+    /// Replaces the scheduled call `id` with `call`, a due slot and arguments, or cancels it. Returns
+    /// whether it was pending. The host enforces the storage quota.
+    fn replace_scheduled_call(
+        &mut self,
+        id: &ScheduledCallId,
+        call: Option<(u64, &[u8])>,
+    ) -> Result<bool, Halt>;
 
     /// Returns the seed of the block at `height`, or `None` outside the readable range.
     fn get_block_seed(&mut self, height: u64) -> Option<Hash>;

@@ -66,6 +66,8 @@ macro_rules! list_host_functions {
             get_previous_key(
                 prefix: u32, prefix_len: u32, before: u32, before_len: u32, output: u32, capacity: u32
             ) -> i32;
+            schedule_call(action: u32, action_len: u32, key: u64, slot: u64, args: u32, args_len: u32);
+            cancel_scheduled_call(action: u32, action_len: u32, key: u64) -> i32;
         }
     };
 }

@@ -42,6 +42,13 @@ impl PayerWindows {
         sponsor_name: &Name,
         transaction: &Transaction,
     ) -> Result<Option<Self>, LocalFault> {
+        // A contract needs no offer to pay for its scheduled calls.
+        if transaction.is_scheduled() {
+            return Ok(read_account(state, sponsor_name)?.map(|contract| Self {
+                payer: contract.window,
+                player: None,
+            }));
+        }
         let Some(sponsor) = read_account(state, sponsor_name)?.filter(|sponsor| {
             !sponsor.is_banned
                 && (sponsor.sponsorship.as_ref())

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use meterchain_metering::{CheckpointKind, InputSource};
 use meterchain_state::{ScanOrder, StateReader};
 use meterchain_types::state_key::{ACCOUNT_PREFIX, with_name_key, with_row_key};
-use meterchain_types::{ErrorCode, Hash, LocalFault, Name, get_encoded_length, state_key};
+use meterchain_types::{
+    ErrorCode, Hash, LocalFault, Name, ScheduledCallId, get_encoded_length, state_key,
+};
 use meterchain_vm::{CodeUse, Halt, Host, ModuleSize, RowValue, ScanDirection};
 
 use super::Environment;
@@ -40,7 +42,7 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
     }
 
     /// Returns the id of a key that a contract accesses, and counts it if it is new.
-    fn access_key(&mut self, key: &[u8]) -> Result<KeyId, Halt> {
+    pub fn access_key(&mut self, key: &[u8]) -> Result<KeyId, Halt> {
         let id = self.state.intern_key(key)?;
         let state = self.state.get_block_state();
         if let Some(rules) = &self.environment.rules.resources {
@@ -84,6 +86,13 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
     ) -> Result<(), Halt> {
         // A failure below ends the transaction, which discards this write.
         let id = with_row_key(contract, row_key, |key| self.access_key(key))?;
+        self.count_write(id, value)?;
+        self.replace_counted_value(contract, id, row_key, value)?;
+        self.finish_access(())
+    }
+
+    /// Counts the work of writing `value` under the accessed key `id`.
+    pub fn count_write(&mut self, id: KeyId, value: Option<&[u8]>) -> Result<(), Halt> {
         let value_bytes = value.map_or(0, <[u8]>::len);
         let write_ns = (self.accessed_keys).estimate_write_ns(
             id,
@@ -91,9 +100,7 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
             self.state.get_block_state(),
         )?;
         self.meter.source.add_deferred_work(write_ns);
-        self.meter.count_written_bytes(value_bytes)?;
-        self.replace_counted_value(contract, id, row_key, value)?;
-        self.finish_access(())
+        Ok(self.meter.count_written_bytes(value_bytes)?)
     }
 
     /// Writes `value` under `id`, and counts it with `row_key` against the quota of `contract`.
@@ -236,6 +243,15 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
         self.finish_access(row.map(|(key, _)| key.slice(state_key::row(contract, &[]).len()..)))
     }
 
+    fn replace_scheduled_call(
+        &mut self,
+        id: &ScheduledCallId,
+        call: Option<(u64, &[u8])>,
+    ) -> Result<bool, Halt> {
+        let was_pending = self.write_scheduled_call(id, call)?;
+        self.finish_access(was_pending)
+    }
+
     fn get_block_seed(&mut self, height: u64) -> Option<Hash> {
         self.environment.history.get_seed(height)
     }
@@ -272,6 +288,10 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
     }
 
     fn read_draw_limit(&mut self) -> Result<Option<u64>, Halt> {
+        // No leader can postpone a scheduled call, so no debt could ration the time after its draw.
+        if self.meter.is_scheduled {
+            return Err(ErrorCode::ScheduledDraw.into());
+        }
         let max_fuel = records::read_draw_limit(self.state, &self.contract)?;
         let limits = self.environment.rules.engine.draw_limits;
         if (max_fuel.zip(limits)).is_some_and(|(fuel, limits)| fuel <= limits.default_fuel) {

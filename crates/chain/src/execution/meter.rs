@@ -30,6 +30,8 @@ pub(super) struct Meter<S: InputSource> {
     pub is_drawn_action_running: bool,
     /// `None` if the run cannot end as `time_exceeded`.
     pub stop_guard: Option<StopGuard>,
+    /// Whether fuel alone decides `cpu_exceeded`, so that no producer can choose that outcome.
+    pub is_scheduled: bool,
 }
 
 impl<S: InputSource> Meter<S> {
@@ -54,6 +56,7 @@ impl<S: InputSource> Meter<S> {
             renewed_fuel: 0,
             is_reserved: false,
             is_drawn_action_running: false,
+            is_scheduled: false,
             stop_guard,
         }
     }
@@ -189,12 +192,17 @@ impl<S: InputSource> Meter<S> {
         };
         let protects_draw =
             self.is_drawn_action_running && (self.is_reserved || fuel <= self.renewed_fuel);
+        let ceiling_us = self.band.compute_ceiling_us(fuel);
+        let floor_us = match self.is_scheduled && ceiling_us > self.max_cpu_us {
+            true => ceiling_us,
+            false => self.band.compute_floor_us(fuel),
+        };
         let checkpoint = Checkpoint {
             kind,
             index,
             fuel,
-            floor_us: (self.band.compute_floor_us(fuel)).clamp(lowest_us, highest_us),
-            ceiling_us: (self.band.compute_ceiling_us(fuel)).clamp(lowest_us, highest_us),
+            floor_us: floor_us.clamp(lowest_us, highest_us),
+            ceiling_us: ceiling_us.clamp(lowest_us, highest_us),
             is_reserved: self.is_reserved,
             protects_draw,
             time_stop: match (&self.stop_guard, kind) {

@@ -12,6 +12,7 @@ mod meter;
 mod owed_call;
 mod required_cost;
 mod resources;
+mod scheduled_call;
 mod settlement;
 mod stop_guard;
 mod system;
@@ -25,7 +26,7 @@ use meterchain_state::{StateReader, WriteSet};
 use meterchain_types::state_key::{ACCOUNT_PREFIX, with_name_key};
 use meterchain_types::{
     Account, EpochConfig, ErrorCode, LocalFault, Name, PasskeyPrice, Receipt, ResourceCost, Rules,
-    SignedTransaction, Transaction,
+    ScheduledCallId, SignedTransaction, Transaction,
 };
 use meterchain_vm::{Call, CodeUse, Engine, Execution, Halt, Host, LogEntry};
 use parking_lot::Mutex;
@@ -317,6 +318,9 @@ pub(crate) fn run_with_allowance<S: InputSource>(
         storage_deltas,
     };
     settlement.apply_to(state, &mut receipt)?;
+    if let Some(error_code) = receipt.error_code {
+        scheduled_call::postpone_call(environment, state, transaction, error_code)?;
+    }
     Ok(TransactionRun {
         receipt,
         reserved_fuel,
@@ -387,6 +391,8 @@ fn run_action<S: InputSource>(
     };
     let mut execution = if is_system {
         system::run_system_action(&mut host, transaction, call.initial_fuel)?
+    } else if let Some(id) = ScheduledCallId::of_transaction(transaction) {
+        host.run_scheduled_call(&id, call)?
     } else {
         environment.runner.run_call(&mut host, call)?
     };

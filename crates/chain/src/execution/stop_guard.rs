@@ -19,11 +19,18 @@ impl StopGuard {
     /// Returns `None` if no run can end as `time_exceeded` under `rules`.
     pub fn new(rules: &'static EngineRules) -> Option<Self> {
         Some(Self {
-            rules: rules.time.as_ref()?,
             protects_draws: rules.draw_limits.is_some(),
+            ..Self::from_time_rules(rules.time.as_ref()?)
+        })
+    }
+
+    pub fn from_time_rules(rules: &'static TimeRules) -> Self {
+        Self {
+            rules,
+            protects_draws: false,
             has_large_memory: false,
             is_in_deferred_calls: false,
-        })
+        }
     }
 
     pub fn record_memory_size(&mut self, page_count: u64) {

@@ -73,17 +73,8 @@ pub(super) fn run_system_action<S: InputSource>(
         Err(Halt::Fault(fault)) => return Err(fault),
     };
     Ok(Execution {
-        result,
-        leading_results: Vec::new(),
-        fuel: call.fuel,
         events: call.events,
-        failed_calls: Vec::new(),
-        calls: Vec::new(),
-        event_count_before_draw: 0,
-        logs: Vec::new(),
-        has_drawn: false,
-        reserved_fuel: None,
-        extension_fuel: 0,
+        ..Execution::without_contract(result, call.fuel)
     })
 }
 

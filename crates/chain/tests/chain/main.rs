@@ -33,6 +33,7 @@ mod resources;
 mod roles;
 mod rows;
 mod rules;
+mod scheduled_calls;
 mod simulation;
 mod slow_calls;
 mod sponsors;

@@ -3,6 +3,7 @@
 mod billing;
 mod commitment;
 mod engine;
+mod scheduling;
 
 pub use self::billing::{OwedCallLimits, PasskeyPrice, ResourceRules, TieredPrice};
 pub use self::commitment::Commitment;
@@ -10,6 +11,7 @@ pub use self::engine::{
     DrawLimits, EngineRules, FuelCost, FuelSchedule, InstructionPrices, PagePrices, ProtectedFuel,
     TimeRules,
 };
+pub use self::scheduling::ScheduleRules;
 use crate::{Incarnation, LocalFault};
 
 /// The newest protocol version that this build implements. New chains start on it.
@@ -83,6 +85,8 @@ pub struct Rules {
     pub defers_module_charges: bool,
     /// Whether the path that is charged for an absent key goes on past the key's end, to a leaf.
     pub charges_paths_to_leaves: bool,
+    /// `None` if contracts cannot schedule calls.
+    pub scheduled_calls: Option<ScheduleRules>,
 }
 
 impl Rules {
@@ -90,6 +94,7 @@ impl Rules {
     pub const V1: &'static Self = &Self {
         version: 1,
         engine: EngineRules::V1,
+        scheduled_calls: None,
         keeps_producer_order: false,
         has_substitutes: false,
         has_ordered_times: false,
@@ -125,6 +130,7 @@ impl Rules {
     pub const V2: &'static Self = &Self {
         version: 2,
         engine: EngineRules::V2,
+        scheduled_calls: None,
         keeps_producer_order: false,
         has_substitutes: false,
         has_ordered_times: false,
@@ -191,6 +197,7 @@ impl Rules {
     pub const V5: &'static Self = &Self {
         version: 5,
         engine: EngineRules::V5,
+        scheduled_calls: Some(ScheduleRules::V5),
         system_action_count: 17,
         has_incarnations: true,
         has_substitutes: true,

@@ -332,6 +332,14 @@ impl Host for TestHost {
         }
     }
 
+    fn replace_scheduled_call(
+        &mut self,
+        _: &meterchain_types::ScheduledCallId,
+        _: Option<(u64, &[u8])>,
+    ) -> Result<bool, Halt> {
+        Ok(false)
+    }
+
     fn read_draw_limit(&mut self) -> Result<Option<u64>, Halt> {
         Ok(None)
     }

@@ -17,7 +17,7 @@ ERROR_CODES = (
     "unauthorized", "account_exists", "unknown_account", "invalid_module", "deployment_too_soon",
     "time_exceeded", "resources_exceeded", "abi_mismatch", "contract_paused",
     "role_limit_exceeded", "stale_epoch_change", "call_not_owed", "stale_account_change",
-    "too_many_keys", "draw_limit_exceeded",
+    "too_many_keys", "draw_limit_exceeded", "scheduled_draw",
 )  # fmt: skip
 NOT_RUN_ERROR_CODES = ("allowance_exceeded", "abi_mismatch")
 # These can replace any result of an action.

@@ -9,7 +9,7 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result, bail, ensure};
 use meterchain_chain::execution::{Environment, execute_transaction};
-use meterchain_chain::records::read_account;
+use meterchain_chain::records::read_sender;
 use meterchain_chain::{BlockReplayer, Chain, ChainState};
 use meterchain_metering::{FuelBand, Replayer, TimeRange};
 use meterchain_server::load_genesis;
@@ -104,7 +104,7 @@ fn trace_entry(chain: &Chain, parent: &ChainState, block: &Block, index: usize) 
     };
     let band = FuelBand::new(&environment.epoch.parameters);
     let time_range = TimeRange::from_slot(slot).with_context(|| format!("invalid slot {slot}"))?;
-    let sender = read_account(state, &transaction.sender)?.context("the sender does not exist")?;
+    let sender = read_sender(state, transaction)?.context("the sender does not exist")?;
     let source = Replayer::new(time_range, transaction.max_cpu_us, receipt);
     let output = execute_transaction(&environment, state, transaction, sender, source)?;
     ensure!(

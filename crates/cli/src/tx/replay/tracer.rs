@@ -4,7 +4,7 @@ use std::sync::Mutex;
 
 use bytes::Bytes;
 use meterchain_chain::execution::ContractRunner;
-use meterchain_types::{Hash, LocalFault, Name};
+use meterchain_types::{Hash, LocalFault, Name, ScheduledCallId};
 use meterchain_vm::{Call, Engine, Execution, Halt, Host, ModuleSize, RowValue, ScanDirection};
 
 /// One call from the engine to the chain.
@@ -142,6 +142,22 @@ impl Host for TracingHost<'_> {
             format!("prefix {}: {result}", prefix.escape_ascii()),
         );
         Ok(key)
+    }
+
+    fn replace_scheduled_call(
+        &mut self,
+        id: &ScheduledCallId,
+        call: Option<(u64, &[u8])>,
+    ) -> Result<bool, Halt> {
+        let subject = format!("{}.{} under key {}", id.contract, id.action, id.key);
+        let (function, subject) = match call {
+            Some((slot, _)) => ("schedule_call", format!("{subject} at slot {slot}")),
+            None => ("cancel_scheduled_call", subject),
+        };
+        let result = self.host.replace_scheduled_call(id, call);
+        self.record_result(function, result, |was_pending| {
+            format!("{subject}; was pending: {was_pending}")
+        })
     }
 
     fn get_block_seed(&mut self, height: u64) -> Option<Hash> {

@@ -24,6 +24,9 @@ use crate::wire::{Round, StreamPosition};
 /// The blocks that one certificate makes final reach a lagging node in one response of limited size.
 const MAX_PENDING_BYTES: usize = 64 << 20;
 
+/// Scheduled calls beyond the mandatory ones get one part in this many of the time until the seal.
+const SCHEDULED_TIME_DIVISOR: u32 = 8;
+
 pub(in crate::ledger) struct Build {
     round: Round,
     parent_height: u64,
@@ -54,6 +57,8 @@ pub(in crate::ledger) struct Build {
     drain_time: Uptime,
     /// Whether the block takes no transaction, because too many earlier ones are not final.
     is_closed: bool,
+    /// When the block stops taking optional scheduled calls, once it has started with them.
+    scheduled_end_time: Option<Uptime>,
 }
 
 impl Build {
@@ -117,6 +122,7 @@ impl Build {
             has_backlog: false,
             drain_time: Uptime::ZERO,
             is_closed: false,
+            scheduled_end_time: None,
         })
     }
 
@@ -175,6 +181,7 @@ impl Build {
         if !self.is_full() {
             self.source.collect_arrivals();
         }
+        self.has_backlog = self.execute_scheduled_calls(time_until_seal, end_time)?;
         while !self.has_backlog
             && (self.execute_batch(seal_time, end_time)?
                 || self.has_waiting_arrivals() && self.source.collect_arrivals())
@@ -195,6 +202,28 @@ impl Build {
             true => start_time + STEP_TIME / 8,
             false => start_time + compute_pause(time_until_seal),
         })
+    }
+
+    /// Runs due scheduled calls until `end_time`. Returns whether the next step continues with them.
+    fn execute_scheduled_calls(
+        &mut self,
+        time_until_seal: Duration,
+        end_time: Uptime,
+    ) -> Result<bool, LocalFault> {
+        let scheduled_end_time = *self.scheduled_end_time.get_or_insert_with(|| {
+            self.timers.get_uptime() + time_until_seal / SCHEDULED_TIME_DIVISOR
+        });
+        let has_more = self.builder.execute_scheduled_calls(|usage| {
+            emit_event(NodeEvent::TransactionsExecuted { count: 1 });
+            self.is_closed
+                || self.timers.get_uptime() >= end_time.min(scheduled_end_time)
+                || self.limits.find_reached(usage).is_some()
+                || self.limits.get_used_bytes(usage) >= self.step_end_bytes
+        })?;
+        if has_more && !self.is_full() && self.timers.get_uptime() < scheduled_end_time {
+            return Ok(true);
+        }
+        self.builder.finish_scheduled_calls().map(|()| false)
     }
 
     /// Tells the capacity estimate about the entries of the step that began at `start_time`.
@@ -302,6 +331,10 @@ impl Build {
         if !self.has_backlog {
             self.execute_step(self.timers.get_uptime())?;
         }
+        // No step may have had the time, but the block is invalid without the mandatory ones.
+        self.builder.finish_scheduled_calls()?;
+        let entries = &self.builder.get_entries()[self.totals.entry_count as usize..];
+        self.stream.send_entries(entries);
         let limit = match self.find_size_limit() {
             Some(limit) => limit,
             None if self.timers.get_uptime() < self.drain_time + SEAL_LAG => BlockLimit::Traffic,

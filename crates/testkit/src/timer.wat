@@ -1,0 +1,36 @@
+;; Schedules and cancels calls of its own action `fire`. `timer.rs` encodes the arguments.
+(module
+  (import "meterchain" "read_args" (func $read_args (param i32 i32) (result i32)))
+  (import "meterchain" "set_return_value" (func $set_return_value (param i32 i32)))
+  (import "meterchain" "get_time_us" (func $get_time_us (result i64)))
+  (import "meterchain" "reserve_fuel" (func $reserve_fuel (param i64)))
+  (import "meterchain" "draw_random" (func $draw_random (param i32 i32)))
+  (import "meterchain" "call_contract" (func $call_contract (param i32 i32 i32 i32 i32 i32) (result i32)))
+  (import "meterchain" "schedule_call" (func $schedule_call (param i32 i32 i64 i64 i32 i32)))
+  (import "meterchain" "cancel_scheduled_call" (func $cancel (param i32 i32 i64) (result i32)))
+  (memory 1)
+  (data (i32.const 0) "fireproberun")
+
+  ;; Memory from 16: the tag of a `TimerCommand`, and its fields.
+  (func (export "fire") (local $length i32) (local $key i64) (local $count i32)
+    (local.set $length (call $read_args (i32.const 16) (i32.const 32768)))
+    (local.set $key (i64.load (i32.const 17)))
+    (block $draw (block $script (block $cancel (block $schedule (block $time
+      (br_table $time $schedule $cancel $script $draw (i32.load8_u (i32.const 16))))
+      (drop (call $get_time_us))
+      (return))
+      (local.set $count (i32.load (i32.const 25)))
+      (loop $next
+        (call $schedule_call (i32.const 0) (i32.const 4) (local.get $key) (i64.load (i32.const 29))
+          (i32.const 37) (i32.sub (local.get $length) (i32.const 21)))
+        (local.set $key (i64.add (local.get $key) (i64.const 1)))
+        (br_if $next (local.tee $count (i32.sub (local.get $count) (i32.const 1)))))
+      (return))
+      (i32.store8 (i32.const 16) (call $cancel (i32.const 0) (i32.const 4) (local.get $key)))
+      (call $set_return_value (i32.const 16) (i32.const 1))
+      (return))
+      (drop (call $call_contract (i32.const 4) (i32.const 5) (i32.const 9) (i32.const 3)
+        (i32.const 21) (i32.load (i32.const 17))))
+      (return))
+    (call $reserve_fuel (i64.const 100000))
+    (call $draw_random (i32.const 16) (i32.const 8))))
