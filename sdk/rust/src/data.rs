@@ -192,6 +192,8 @@ implement_tuple!(A 0, B 1, C 2);
 implement_tuple!(A 0, B 1, C 2, D 3);
 implement_tuple!(A 0, B 1, C 2, D 3, E 4);
 implement_tuple!(A 0, B 1, C 2, D 3, E 4, F 5);
+implement_tuple!(A 0, B 1, C 2, D 3, E 4, F 5, G 6);
+implement_tuple!(A 0, B 1, C 2, D 3, E 4, F 5, G 6, H 7);
 
 /// A list of pairs. Decoding accepts any order and refuses a repeated key.
 impl<K: Data + Ord, V: Data> Data for BTreeMap<K, V> {

@@ -6,10 +6,11 @@ use std::string::String;
 use std::vec::Vec;
 use std::{env, fs, mem};
 
-use super::Receipt;
 use super::protocol::{
-    self, Deployment, RequestKind, Row, Script, Transaction, read_frame, write_frame,
+    self, Deployment, Envelope, LeadingCall, RequestKind, Row, Script, Transaction, read_frame,
+    write_frame,
 };
+use super::{CallList, Receipt, SigningKey};
 use crate::key::encode_row_key;
 use crate::{AnyTable, Call, Data, Key, Name};
 
@@ -31,6 +32,8 @@ pub struct TestChain {
     max_cpu_us: Option<u64>,
     script: Script,
     allows_warnings: bool,
+    /// Without leading calls.
+    envelope: Envelope,
 }
 
 impl TestChain {
@@ -66,6 +69,7 @@ impl TestChain {
             max_cpu_us: None,
             script: Script::default(),
             allows_warnings: false,
+            envelope: Envelope::default(),
         };
         assert_eq!(
             chain.read_response::<u32>(),
@@ -121,11 +125,57 @@ impl TestChain {
     /// Also if a call after a draw fails.
     #[track_caller]
     pub fn send_call<R: Data>(&mut self, sender: &str, call: Call<R>) -> Receipt<R> {
-        let transaction = Transaction {
-            sender: Name::new(sender),
+        let call = LeadingCall {
             contract: self.contract,
             action: call.action.into(),
             args: call.arguments,
+        };
+        self.send_transaction(sender, std::vec![call])
+    }
+
+    /// Runs 2 to 8 `calls` as one transaction, which keeps the writes of all or of none. Only the
+    /// last may draw. It panics as [`send_call`](Self::send_call) does.
+    ///
+    /// ```no_run
+    /// # use meterchain_sdk::{Call, testing::TestChain};
+    /// # let (approve, buy) = (Call::<()>::new("approve"), Call::<u64>::new("buy"));
+    /// let ((), item) = TestChain::new().send_calls("ann", (("token", approve), ("shop", buy))).unwrap();
+    /// ```
+    #[track_caller]
+    pub fn send_calls<L: CallList>(&mut self, sender: &str, calls: L) -> Receipt<L::ReturnValues> {
+        self.send_transaction(sender, calls.into_calls())
+    }
+
+    /// Signs later transactions with `key`. A call outside a session key's entries is `Rejected` as
+    /// `invalid_signature`, with which a node refuses it.
+    pub fn set_signing_key(&mut self, key: SigningKey) {
+        self.envelope.key = key;
+    }
+
+    /// Gives later transactions a sponsor whose offer lists `entries`, each `contract` or
+    /// `contract:action`. Any other call is `Rejected` as `not_sponsored`.
+    pub fn set_sponsored_calls(&mut self, entries: Option<&[&str]>) {
+        self.envelope.sponsored_calls =
+            entries.map(|entries| entries.iter().copied().map(String::from).collect());
+    }
+
+    #[track_caller]
+    fn send_transaction<R: Data>(
+        &mut self,
+        sender: &str,
+        mut leading_calls: Vec<LeadingCall>,
+    ) -> Receipt<R> {
+        let call = leading_calls.pop().expect("a transaction has a call");
+        let envelope = Envelope {
+            leading_calls,
+            ..self.envelope.clone()
+        };
+        self.send_request::<()>(RequestKind::SetEnvelope, &envelope);
+        let transaction = Transaction {
+            sender: Name::new(sender),
+            contract: call.contract,
+            action: call.action.clone(),
+            args: call.args,
             max_cpu_us: self.max_cpu_us,
             height: self.height,
             time_us: self.time_us,
@@ -134,7 +184,8 @@ impl TestChain {
         };
         let execution = self.send_request(RequestKind::Execute, &transaction);
         let diagnostics = self.send_request(RequestKind::GetDiagnostics, &());
-        let receipt = Receipt::from_execution(execution, diagnostics);
+        let failed_call_index = self.send_request(RequestKind::GetFailedCallIndex, &());
+        let receipt = Receipt::from_execution(execution, diagnostics, failed_call_index);
         for message in &receipt.logs {
             std::println!("{}: {message}", call.action);
         }
@@ -152,7 +203,10 @@ impl TestChain {
     pub fn call_view<R: Data>(&mut self, call: Call<R>) -> Receipt<R> {
         assert!(call.is_view, "`{}` is not a view", call.action);
         let contract = self.contract;
-        self.send_call(contract.as_str(), call)
+        let envelope = mem::take(&mut self.envelope);
+        let receipt = self.send_call(contract.as_str(), call);
+        self.envelope = envelope;
+        receipt
     }
 
     /// Reports unfair draws in [`Receipt::warnings`] instead of panicking.

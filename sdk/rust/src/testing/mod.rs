@@ -3,10 +3,12 @@
 //!
 //! The engine runs in a `meterchain` child process, so a test needs no other dependency.
 
+mod calls;
 mod chain;
 #[doc(hidden)]
 pub mod protocol;
 mod receipt;
 
+pub use calls::{CallList, SigningKey};
 pub use chain::TestChain;
 pub use receipt::{EmittedEvent, FailedCall, Outcome, Receipt, STACK_OVERFLOW_HINT};

@@ -13,7 +13,7 @@ use std::string::String;
 use std::vec;
 use std::vec::Vec;
 
-use super::{EmittedEvent, FailedCall, Outcome};
+use super::{EmittedEvent, FailedCall, Outcome, SigningKey};
 use crate::{Data, Name};
 
 /// Changes whenever an existing message does.
@@ -42,6 +42,10 @@ pub enum RequestKind {
     GetDiagnostics,
     /// [`DrawLimit`]; the response is `()`.
     SetDrawLimit,
+    /// [`Envelope`], which applies to the next `Execute`; the response is `()`.
+    SetEnvelope,
+    /// `()`; the response is the `failed_call_index` of the latest transaction, an `Option<u8>`.
+    GetFailedCallIndex,
 }
 
 #[derive(Data)]
@@ -84,6 +88,21 @@ pub struct Transaction {
     pub script: Script,
 }
 
+#[derive(Data, Clone)]
+pub struct LeadingCall {
+    pub contract: Name,
+    pub action: String,
+    pub args: Vec<u8>,
+}
+
+#[derive(Data, Clone, Default)]
+pub struct Envelope {
+    pub leading_calls: Vec<LeadingCall>,
+    pub key: SigningKey,
+    pub sponsored_calls: Option<Vec<String>>,
+}
+
+/// `return_value` is the concatenation of those of all calls, which encodes their tuple.
 #[derive(Data)]
 pub struct Execution {
     pub outcome: Outcome,

@@ -16,7 +16,7 @@ pub enum Outcome {
     Executed,
     /// It aborted, trapped or exceeded a limit. Its writes are dropped.
     Failed,
-    /// Arithmetic overflowed. Its writes are dropped.
+    /// Arithmetic overflowed, or its key or its sponsor does not cover a call. Its writes are dropped.
     Rejected,
 }
 
@@ -54,6 +54,8 @@ pub struct Receipt<R> {
     pub abort_code: Option<u32>,
     /// The name of `abort_code` in the ABI.
     pub abort_name: Option<String>,
+    /// Which call of [`send_calls`](super::TestChain::send_calls) caused the error, unless the whole transaction did.
+    pub failed_call_index: Option<u8>,
     /// The fuel used, which is the same on a real chain.
     pub fuel: u64,
     /// The return value, if the transaction executed.
@@ -70,7 +72,11 @@ pub struct Receipt<R> {
 
 impl<R: Data> Receipt<R> {
     #[track_caller]
-    pub(super) fn from_execution(execution: Execution, diagnostics: Diagnostics) -> Self {
+    pub(super) fn from_execution(
+        execution: Execution,
+        diagnostics: Diagnostics,
+        failed_call_index: Option<u8>,
+    ) -> Self {
         let Execution {
             outcome,
             error_code,
@@ -93,6 +99,7 @@ impl<R: Data> Receipt<R> {
             error_code,
             abort_code,
             abort_name,
+            failed_call_index,
             fuel,
             return_value,
             events,

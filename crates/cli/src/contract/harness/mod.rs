@@ -1,5 +1,6 @@
 //! `contract harness`: serves one `TestChain` of the SDK on stdin and stdout.
 
+mod envelope;
 mod sandbox;
 mod scripted_source;
 
@@ -29,6 +30,14 @@ pub fn serve_requests() -> anyhow::Result<()> {
             }
             RequestKind::SetDrawLimit => {
                 write_frame(output, &sandbox.set_draw_limit(read_frame(input)?)?)
+            }
+            RequestKind::SetEnvelope => {
+                sandbox.envelope = read_frame(input)?;
+                write_frame(output, &())
+            }
+            RequestKind::GetFailedCallIndex => {
+                read_frame::<()>(input)?;
+                write_frame(output, &sandbox.failed_call_index)
             }
             RequestKind::GetDiagnostics => {
                 read_frame::<()>(input)?;

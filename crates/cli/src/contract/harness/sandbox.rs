@@ -8,16 +8,17 @@ use meterchain_abi::{Abi, Index};
 use meterchain_chain::RecentHistory;
 use meterchain_chain::execution::{Environment, TransactionOutput, execute_transaction};
 use meterchain_chain::records::{ROW_OVERHEAD_BYTES, read_draw_limit, read_storage_usage};
-use meterchain_crypto::{derive_devnet_key, sign_transaction};
 use meterchain_platform::WorkerPool;
 use meterchain_sdk::testing::{self, EmittedEvent, protocol};
 use meterchain_state::{State, StateReader};
 use meterchain_types::{
     Account, ContractRecord, ContractVersion, EpochConfig, ErrorCode, Hash, Name, Outcome,
-    PROTOCOL_VERSION, Parameters, Transaction, UsageWindow, Version, encode, get_slot, state_key,
+    PROTOCOL_VERSION, Parameters, Refusal, Transaction, UsageWindow, Version, encode, get_slot,
+    state_key,
 };
 use meterchain_vm::{Engine, validate_module};
 
+use super::envelope::apply_envelope;
 use super::scripted_source::ScriptedSource;
 
 /// Only sizes the block budget, which does not apply to single transactions.
@@ -38,6 +39,9 @@ pub struct Sandbox {
     transaction_count: u64,
     /// Of the latest transaction.
     pub diagnostics: protocol::Diagnostics,
+    pub failed_call_index: Option<u8>,
+    /// Of the next transaction that the test sends.
+    pub envelope: protocol::Envelope,
 }
 
 impl Sandbox {
@@ -59,6 +63,8 @@ impl Sandbox {
             history_seed: 0,
             transaction_count: 0,
             diagnostics: protocol::Diagnostics::default(),
+            failed_call_index: None,
+            envelope: protocol::Envelope::default(),
         }
     }
 
@@ -154,10 +160,12 @@ impl Sandbox {
         &mut self,
         request: protocol::Transaction,
     ) -> Result<protocol::Execution> {
+        let envelope = std::mem::take(&mut self.envelope);
         for (contract, action) in std::mem::take(&mut self.pending_builds) {
             self.build_indexes(contract, action, &request)?;
         }
         self.transaction_count += 1;
+        self.envelope = envelope;
         self.execute_request(request)
     }
 
@@ -205,12 +213,10 @@ impl Sandbox {
             salt: self.transaction_count,
             options: Default::default(),
         };
-        // The signature's bytes cost fuel.
-        let transaction = sign_transaction(
-            &Hash::ZERO,
-            transaction,
-            &[&derive_devnet_key(request.sender.as_str())],
-        );
+        let transaction = match apply_envelope(std::mem::take(&mut self.envelope), transaction)? {
+            Ok(transaction) => transaction,
+            Err(refusal) => return Ok(self.describe_refusal(&refusal)),
+        };
         let seed = derive_block_seed(request.seed, request.height);
         let source = ScriptedSource::new(&transaction, request.script, request.time_us, seed);
         let environment = Environment {
@@ -232,7 +238,18 @@ impl Sandbox {
             .state
             .apply(std::mem::take(&mut output.writes), &WorkerPool::inline())?;
         self.diagnostics = self.collect_diagnostics(&output);
+        self.failed_call_index = output.receipt.failed_call_index;
         Ok(self.describe_execution(output))
+    }
+
+    fn describe_refusal(&mut self, refusal: &Refusal) -> protocol::Execution {
+        (self.diagnostics, self.failed_call_index) = Default::default();
+        self.diagnostics.logs.push(refusal.to_string());
+        protocol::Execution {
+            outcome: testing::Outcome::Rejected,
+            error_code: Some(refusal.code().into()),
+            ..self.describe_execution(TransactionOutput::default())
+        }
     }
 
     fn write_values(&mut self, values: impl IntoIterator<Item = (Bytes, Vec<u8>)>) -> Result<()> {
@@ -297,7 +314,10 @@ impl Sandbox {
                 .error_code
                 .and_then(|code| self.find_abort_name(code)),
             fuel: receipt.fuel,
-            return_value: receipt.return_value,
+            return_value: (receipt.leading_results.into_iter())
+                .flat_map(|result| result.return_value)
+                .chain(receipt.return_value)
+                .collect(),
             events: receipt
                 .events
                 .into_iter()
