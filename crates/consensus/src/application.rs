@@ -24,7 +24,7 @@ pub struct ViewContext {
 pub enum Event {
     /// The engine entered `view`. Views only increase within an epoch.
     ViewEntered { epoch: u64, view: u64 },
-    /// A quorum verified `block_id`. The block can still be abandoned.
+    /// A quorum holds `block_id`. The block can still be invalid or abandoned.
     Notarized {
         epoch: u64,
         view: u64,
@@ -53,12 +53,12 @@ pub trait Application: Clone + Send + Sync + 'static {
     /// for one view, even across restarts.
     fn propose(&self, context: ViewContext) -> Receiver<Hash>;
 
-    /// Returns whether `block_id` is a valid block for `context`. `false` gives the view up, so the
-    /// request stays pending while data is missing or the block is slightly early by the local clock.
+    /// Returns whether `block_id` is a block for `context` that is not known to be invalid. `false` gives the
+    /// view up, so the request stays pending while data is missing or the block is slightly early by the local clock.
     fn verify(&self, context: ViewContext, block_id: Hash) -> Receiver<bool>;
 
-    /// Returns true once the notarized `block_id` is replayed and synced to disk. For the last
-    /// block of an epoch, `view` can exceed the view in its header.
+    /// Returns true once the notarized `block_id` is replayed and synced to disk, and false if it is
+    /// invalid. For the last block of an epoch, `view` can exceed the view in its header.
     fn certify(&self, epoch: u64, view: u64, block_id: Hash) -> Receiver<bool>;
 
     /// Returns, once the block is known, whether it is the last of its epoch. After such a block,

@@ -294,6 +294,27 @@ impl ConsensusStatus {
         self.update_monitor(epoch, |monitor| monitor.record_block(view));
     }
 
+    /// Records that `producer`, or else this one, votes in `view` before its replay ends, or that it has ended.
+    pub fn record_early_vote(
+        &self,
+        producer: Option<Name>,
+        epoch: u64,
+        view: u64,
+        is_replayed: bool,
+    ) {
+        let turns = self.state.lock().turns.clone();
+        if let Some((config, turns)) = turns.filter(|(config, _)| config.epoch == epoch) {
+            turns.update(|monitor, now| {
+                let index = producer.map_or(Some(monitor.liveness.own_index), |name| {
+                    (config.list_voters().iter()).position(|voter| voter.name == name)
+                });
+                if let Some(index) = index {
+                    monitor.record_early_vote(index, view, is_replayed.then_some(now));
+                }
+            });
+        }
+    }
+
     fn update_monitor(&self, epoch: u64, update: impl FnOnce(&mut TurnMonitor)) {
         let turns = self.state.lock().turns.clone();
         if let Some((_, turns)) = turns.filter(|(config, _)| config.epoch == epoch) {

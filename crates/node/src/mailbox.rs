@@ -1,11 +1,13 @@
 //! The ledger's input from the consensus engine, the committer and peers.
 
+use std::sync::Arc;
+
 use meterchain_consensus::{Application, Event, ViewContext};
 use meterchain_network::BranchConflict;
 use meterchain_network::Network;
 use meterchain_platform::DiskOperations;
 use meterchain_storage::snapshot::StagedSnapshot;
-use meterchain_types::{Certificate, Hash, LocalFault, Name};
+use meterchain_types::{Certificate, Hash, LocalFault, Name, SignedHeader};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::ledger::ViewTracker;
@@ -15,7 +17,7 @@ use crate::wire::{BlockMessage, BlockPart, Round, encode_message};
 const PEER_QUEUE_LENGTH: usize = 128;
 
 pub(crate) enum QueryKind {
-    /// Is the block valid, and built for this view and parent?
+    /// Is the block built for this view and parent, and valid or still being replayed?
     Verify(ViewContext),
     /// Is the block valid and on this node's disk?
     Certify(Round),
@@ -46,6 +48,8 @@ pub(crate) enum LedgerMessage {
     },
     Query(Query),
     Consensus(Event),
+    /// The whole stream of a block has arrived. This overtakes its signature checks.
+    StreamCompleted(Arc<SignedHeader>),
     CandidateStored(Hash),
     CertificateRelayed(Certificate),
     /// A peer has proven a block of another branch.

@@ -94,6 +94,11 @@ pub enum FlowMessage {
     Report(VoterReport) = 5,
     /// What the voter has measured on earlier streams, in answer to the request.
     Throughput(Throughput) = 8,
+    /// Tells all producers that the voter votes before its replay ends, and later that it has ended.
+    EarlyVote {
+        /// Whether the replay has ended.
+        is_replayed: bool,
+    } = 9,
 }
 
 /// A range of an encoded block.

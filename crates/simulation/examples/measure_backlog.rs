@@ -26,6 +26,9 @@ struct Arguments {
     /// The capacity of each machine's link.
     #[arg(long)]
     kbit_per_second: Option<u64>,
+    /// Makes the processor of every fifth producer this many times slower.
+    #[arg(long)]
+    slow_factor: Option<u32>,
     /// Pauses half of the producers for this long.
     #[arg(long)]
     pause_ms: Option<u64>,
@@ -50,6 +53,10 @@ fn main() -> Result<(), String> {
     if let Some(kbit_per_second) = arguments.kbit_per_second {
         let fault = Fault::SlowLink { kbit_per_second };
         scenario.add_fault(0, duration_ms, 0..producer_count, fault);
+    }
+    if let Some(factor) = arguments.slow_factor {
+        let indexes = (0..producer_count).step_by(5);
+        scenario.add_fault(0, duration_ms, indexes, Fault::SlowCpu { factor });
     }
     if let Some(pause_ms) = arguments.pause_ms {
         let indexes = (0..producer_count).step_by(2);

@@ -30,6 +30,8 @@ struct ViewRecord {
     leader: Option<usize>,
     nullify_times: BTreeMap<usize, SystemTime>,
     notarize_times: BTreeMap<usize, SystemTime>,
+    /// When the replay of each producer that has voted before its end has ended, if it has.
+    replay_times: BTreeMap<usize, Option<SystemTime>>,
     notarization_time: Option<SystemTime>,
     are_votes_rated: bool,
     /// The producers that have told this one, the leader, that they will skip the view.
@@ -44,6 +46,30 @@ struct ViewRecord {
     is_refused: bool,
     /// Whether the block is this producer's own, and too small.
     is_block_small: bool,
+}
+
+impl ViewRecord {
+    /// Returns when the producer `index` had both voted for the block and replayed it.
+    fn get_completion_time(&self, index: usize) -> Option<SystemTime> {
+        let vote_time = *self.notarize_times.get(&index)?;
+        match self.replay_times.get(&index) {
+            Some(replay_time) => replay_time.map(|time| time.max(vote_time)),
+            None => Some(vote_time),
+        }
+    }
+
+    /// Returns when the block was notarized and `quorum` producers had replayed it.
+    fn get_quorum_time(&self, quorum: usize) -> Option<SystemTime> {
+        let notarization_time = self.notarization_time?;
+        let indexes = self.notarize_times.keys();
+        let mut times =
+            Vec::from_iter(indexes.filter_map(|index| self.get_completion_time(*index)));
+        times.sort_unstable();
+        match times.get(quorum - 1) {
+            _ if self.replay_times.is_empty() => Some(notarization_time),
+            time => time.map(|time| notarization_time.max(*time)),
+        }
+    }
 }
 
 struct Turn {
@@ -325,13 +351,11 @@ impl TurnMonitor {
             .collect()
     }
 
-    /// Returns the leader of `view` and those that have voted for its block, unless their last status is overdue.
+    /// Returns the leader of `view` and those that have replayed its block, unless their last status is overdue.
     pub fn list_block_holders(&self, view: u64) -> BTreeSet<usize> {
-        let voters = self
-            .views
-            .get(&view)
-            .into_iter()
-            .flat_map(|record| record.notarize_times.keys().copied());
+        let voters = self.views.get(&view).into_iter().flat_map(|record| {
+            (0..self.producer_count).filter(|index| record.get_completion_time(*index).is_some())
+        });
         (voters.chain([self.get_leader(view)]))
             .filter(|index| !self.liveness.is_overdue(*index))
             .collect()
@@ -422,6 +446,14 @@ impl TurnMonitor {
         });
     }
 
+    /// Records that the vote of the producer `index` precedes the end of its replay, which is `replay_time`.
+    pub fn record_early_vote(&mut self, index: usize, view: u64, replay_time: Option<SystemTime>) {
+        self.update_record(view, |record| {
+            let known_time = record.replay_times.entry(index).or_default();
+            *known_time = known_time.or(replay_time);
+        });
+    }
+
     pub fn record_nullify_vote(&mut self, signer: usize, view: u64, now: SystemTime) {
         self.update_record(view, |record| {
             record.nullify_times.entry(signer).or_insert(now);
@@ -507,19 +539,19 @@ impl TurnMonitor {
     /// Tells the reputation who voted in time for each block before `end_view` whose votes are all due.
     fn rate_votes(&mut self, end_view: u64, now: SystemTime) {
         let delay = LATE_VOTE_DELAY.min(LOCAL_LATE_VOTE_DELAY + 2 * self.quorum_round_trip);
+        let quorum = self.producer_count - self.fault_bound;
         for (view, record) in self.views.range_mut(..end_view) {
-            if let Some(due_time) = record.notarization_time.map(|time| time + delay)
+            if !record.are_votes_rated
+                && let Some(due_time) = record.get_quorum_time(quorum).map(|time| time + delay)
                 && due_time <= now
                 && let Some(leader) = record.leader
-                && !std::mem::replace(&mut record.are_votes_rated, true)
             {
-                let is_timely = |times: &BTreeMap<_, _>, index| {
-                    times.get(&index).is_some_and(|time| *time <= due_time)
-                };
+                record.are_votes_rated = true;
+                let is_timely = |time: Option<_>| time.is_some_and(|time| time <= due_time);
                 self.reputation.record_votes(*view, leader, |index| {
-                    match is_timely(&record.notarize_times, index) {
+                    match is_timely(record.get_completion_time(index)) {
                         true => None,
-                        false if is_timely(&record.nullify_times, index) => {
+                        false if is_timely(record.nullify_times.get(&index).copied()) => {
                             Some(MissingVote::Withheld)
                         }
                         false => Some(MissingVote::Late),

@@ -34,7 +34,7 @@ struct Peer {
 
 pub(crate) struct Liveness {
     peers: Vec<Peer>,
-    pub(super) own_index: usize,
+    pub own_index: usize,
 }
 
 impl Liveness {

@@ -544,3 +544,21 @@ fn stalled_voters_end_a_view_only_if_it_can_be_nullified_without_them() {
         assert_eq!(fixture.monitor.find_expiry(), expected);
     }
 }
+
+/// All vote at once, and the quorum replays for 300 ms. Producer 3 needs 400 ms more.
+#[test]
+fn early_vote_is_late_if_its_replay_ends_long_after_the_quorums() {
+    let mut fixture = Fixture::new();
+    for _ in 0..PRODUCER_COUNT {
+        for index in 0..PRODUCER_COUNT {
+            let replay_time =
+                fixture.now + Duration::from_millis(if index == 3 { 1_200 } else { 800 });
+            (fixture.monitor).record_early_vote(index, fixture.view, Some(replay_time));
+            (fixture.monitor).record_early_vote(index, fixture.view, None);
+        }
+        fixture.finalize_view(&[]);
+    }
+    let is_skipped = |index: &usize| fixture.monitor.create_report(*index).skip_reason.is_some();
+    assert_eq!(Vec::from_iter((0..PRODUCER_COUNT).filter(is_skipped)), [3]);
+    assert!(fixture.monitor.is_prompt(4));
+}

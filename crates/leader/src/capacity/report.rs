@@ -185,6 +185,12 @@ impl StreamMeter {
         self.poll_report()
     }
 
+    /// Records that an earlier block has occupied this node until `now`, which says nothing about its speed.
+    pub fn record_parent_replay(&mut self, now: Uptime) {
+        let progress = self.advance_time(now);
+        progress.start_us = progress.time_us;
+    }
+
     fn advance_time(&mut self, now: Uptime) -> &mut StreamProgress {
         let time_us = now.saturating_sub(self.request_time).as_micros() as u64;
         self.progress.time_us = self.progress.time_us.max(time_us);

@@ -4,7 +4,7 @@
 //! ledger reads no message meanwhile, so its mailbox also records here what the messages say.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 
 use crate::wire::Round;
 
-/// How long one replay may take while its view has not begun, or on a node that does not see views.
+/// How long one replay may take before its view, on a node that does not see views, or after a view
+/// that was both notarized and nullified.
 const SPECULATION_TIMEOUT_NS: u64 = 250_000_000;
 /// A replay polls about ten times per transaction, and the status is read once in this many polls.
 const POLLS_PER_CHECK: u32 = 16;
@@ -24,11 +25,18 @@ const MAX_ENDORSED_ROUND_COUNT: usize = 64;
 #[derive(Clone, Default)]
 pub(crate) struct ViewTracker(Arc<Mutex<Views>>);
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Endorsement {
+    /// A quorum has received the block, which can be invalid or take minutes to replay.
+    Notarized,
+    Final,
+}
+
 #[derive(Default)]
 struct Views {
     entered: Round,
-    /// The latest rounds whose blocks a quorum has replayed.
-    endorsed: BTreeSet<Round>,
+    /// The latest rounds with a quorum's votes.
+    endorsed: BTreeMap<Round, Endorsement>,
     /// The round of this node's latest build, and whether it is over.
     build: Option<(Round, Arc<AtomicBool>)>,
     /// Whether a build has advanced since `step_count` was last read. Many threads set it.
@@ -46,8 +54,13 @@ impl ViewTracker {
     }
 
     pub fn record_notarization(&self, round: Round) {
+        self.record_endorsement(round, Endorsement::Notarized);
+    }
+
+    fn record_endorsement(&self, round: Round, endorsement: Endorsement) {
         let endorsed = &mut self.0.lock().endorsed;
-        endorsed.insert(round);
+        let known = endorsed.entry(round).or_insert(endorsement);
+        *known = endorsement.max(*known);
         if endorsed.len() > MAX_ENDORSED_ROUND_COUNT {
             endorsed.pop_first();
         }
@@ -56,7 +69,7 @@ impl ViewTracker {
     pub fn record_certificate(&self, certificate: &Certificate) {
         for view in [certificate.parent_view, certificate.view] {
             let epoch = certificate.epoch;
-            self.record_notarization(Round { epoch, view });
+            self.record_endorsement(Round { epoch, view }, Endorsement::Final);
         }
     }
 
@@ -103,9 +116,12 @@ impl ViewTracker {
 
     fn is_abandoned(&self, round: Round, elapsed_ns: u64) -> bool {
         let views = self.0.lock();
-        !views.endorsed.contains(&round)
-            && (round < views.entered
-                || round > views.entered && elapsed_ns > SPECULATION_TIMEOUT_NS)
+        let is_long = elapsed_ns > SPECULATION_TIMEOUT_NS;
+        match views.endorsed.get(&round) {
+            Some(Endorsement::Final) => false,
+            Some(Endorsement::Notarized) => round < views.entered && is_long,
+            None => round < views.entered || round > views.entered && is_long,
+        }
     }
 }
 
@@ -126,17 +142,17 @@ mod tests {
     }
 
     #[test]
-    fn replay_runs_while_its_view_is_current_or_a_quorum_has_accepted_its_block() {
+    fn long_replay_runs_only_until_its_view_is_over_unless_its_block_is_final() {
         let (tracker, create_round) = (ViewTracker::default(), |view| Round { epoch: 0, view });
-        tracker.record_notarization(create_round(1));
-        tracker.record_entry(create_round(3));
-        for (elapsed_ns, expected) in [
-            (0, [false, true, false, false]),
-            (u64::MAX, [false, true, false, true]),
-        ] {
-            let results =
-                [1, 2, 3, 4].map(|view| tracker.is_abandoned(create_round(view), elapsed_ns));
-            assert_eq!(results, expected);
+        tracker.record_endorsement(create_round(1), Endorsement::Final);
+        for view in [1, 2, 6] {
+            tracker.record_notarization(create_round(view));
+        }
+        tracker.record_entry(create_round(4));
+        for (elapsed_ns, expected_views) in [(0, vec![3]), (u64::MAX, vec![2, 3, 5])] {
+            let views =
+                (1..=6).filter(|view| tracker.is_abandoned(create_round(*view), elapsed_ns));
+            assert_eq!(Vec::from_iter(views), expected_views);
         }
     }
 }

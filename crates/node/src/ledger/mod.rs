@@ -44,7 +44,7 @@ use crate::peers::Mesh;
 use crate::progress::Progress;
 use crate::recovery::RecoveredChain;
 use crate::signature_stage::VerifiedRange;
-use crate::stream::{StreamEvent, StreamFeedback, StreamPublisher};
+use crate::stream::{StreamEvent, StreamFeedback, StreamPublisher, report_early_vote};
 use crate::timer::{Timer, TimerSource, Uptime};
 use crate::wire::{BlockMessage, BlockPart, Round};
 
@@ -173,6 +173,9 @@ impl Ledger {
             }
             LedgerMessage::Query(query) => self.fork_choice.add_query(query),
             LedgerMessage::Consensus(event) => self.handle_consensus_event(event)?,
+            LedgerMessage::StreamCompleted(header) => {
+                self.fork_choice.record_streamed_header(header);
+            }
             LedgerMessage::CandidateStored(block_id) => {
                 self.fork_choice.record_stored_block(&block_id);
             }
@@ -282,8 +285,18 @@ impl Ledger {
     fn answer_queries(&mut self) -> Option<Uptime> {
         let stored_height = self.services.history.get_final_height().ok().flatten();
         let now = self.services.read_clocks();
-        let delay = (self.fork_choice).answer_queries(stored_height, now.wall_us)?;
-        Some(now.uptime + delay.min(CLOCK_POLL_INTERVAL))
+        let outcome = (self.fork_choice).answer_queries(stored_height, now.wall_us);
+        if let Some(round) = outcome.early_vote_round {
+            self.report_early_vote(round, false);
+        }
+        Some(now.uptime + outcome.clock_delay?.min(CLOCK_POLL_INTERVAL))
+    }
+
+    fn report_early_vote(&self, round: Round, is_replayed: bool) {
+        if let Some(mesh) = &self.services.mesh {
+            let peers = mesh.list_peers(&self.fork_choice.get_final_state().epoch);
+            report_early_vote(mesh, &peers, round, is_replayed);
+        }
     }
 
     fn publish_progress(&mut self) {
@@ -425,14 +438,19 @@ impl Ledger {
     async fn replay_sealed_block(&mut self, task: ReplayTask) -> Result<(), LocalFault> {
         let (block_id, header) = (task.block.id(), &task.block.header);
         let result = {
-            let round = Round::of_header(header);
-            let is_abandoned = self.views.watch_replay(round, &*self.services.clocks.cpu);
-            let is_cancelled = || !task.is_required && is_abandoned();
+            let clock = &*self.services.clocks.cpu;
+            let is_abandoned =
+                (task.awaiting_round).map(|round| self.views.watch_replay(round, clock));
+            let is_cancelled = || is_abandoned.as_ref().is_some_and(|check| check());
             (self.replays).replay_block(&task.block, &task.parent, &is_cancelled)?
         };
         match result {
             ReplayResult::Valid(state) => {
-                self.report_replay(Round::of_header(header), task.block.entries.len());
+                let round = Round::of_header(header);
+                self.report_replay(round, task.block.entries.len());
+                if self.fork_choice.has_early_vote(round) {
+                    self.report_early_vote(round, true);
+                }
                 self.accept_block(task.block, state).await;
             }
             ReplayResult::Invalid(error) => {

@@ -113,6 +113,12 @@ impl StreamFeedback {
 
     /// Records that this node has replayed `entry_count` entries of another leader's stream.
     pub fn record_replay(&self, mesh: &Mesh, leader: Name, round: Round, entry_count: usize) {
+        let now = self.timers.get_uptime();
+        for (other_round, meter) in self.meters.lock().values_mut() {
+            if *other_round > round {
+                meter.record_parent_replay(now);
+            }
+        }
         self.update_meter(mesh, leader, round, |meter, now| {
             meter.record_replay(entry_count as u64, now)
         });
@@ -164,6 +170,9 @@ impl StreamFeedback {
                     .insert(peer, (round, StreamMeter::new(now)));
                 self.update_meter(mesh, peer, round, |_, _| Some(StreamProgress::default()));
             }
+            FlowMessage::EarlyVote { is_replayed } => {
+                (mesh.status).record_early_vote(Some(peer), round.epoch, round.view, is_replayed);
+            }
             _ if round != stream.round => {}
             FlowMessage::Report(report) => self.capacity.lock().record_report(peer, report, now),
             FlowMessage::Throughput(throughput) => {
@@ -191,6 +200,12 @@ pub(super) fn send_repairs(
             mesh.sender.send(Channel::Blocks, &[peer], message);
         }
     }
+}
+
+/// Tells this node's monitor and `peers` about its early vote in `round`, which hides how slow it is.
+pub(crate) fn report_early_vote(mesh: &Mesh, peers: &[Name], round: Round, is_replayed: bool) {
+    (mesh.status).record_early_vote(None, round.epoch, round.view, is_replayed);
+    send_flow_message(mesh, peers, round, FlowMessage::EarlyVote { is_replayed });
 }
 
 /// Returns the sum of the bills of `entries`, which need not be valid.

@@ -9,7 +9,7 @@ mod receiver;
 mod repair;
 mod sender;
 
-pub(crate) use feedback::{StreamFeedback, sum_bills_us};
+pub(crate) use feedback::{StreamFeedback, report_early_vote, sum_bills_us};
 pub(crate) use publisher::StreamPublisher;
 pub(crate) use receiver::{StreamEvent, StreamReceiver};
 pub(crate) use sender::StreamSender;

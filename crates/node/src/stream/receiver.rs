@@ -206,7 +206,10 @@ impl StreamReceiver {
                     StreamEvent::Entries {
                         offset, entries, ..
                     } => (self.feedback).record_arrival(mesh, leader, round, *offset, entries),
-                    StreamEvent::Sealed(_) => mesh.status.record_block(round.epoch, round.view),
+                    StreamEvent::Sealed(block) => {
+                        mesh.status.record_block(round.epoch, round.view);
+                        (self.ledger).send(LedgerMessage::StreamCompleted(block.header.clone()));
+                    }
                 }
             }
             // Without the events, the ledger replays the sealed block whole, or fetches it.

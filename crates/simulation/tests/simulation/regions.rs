@@ -39,3 +39,18 @@ fn backlog_of_a_pause_drains_while_a_region_is_lost() {
     let latency_ms = run_checked(&scenario).get_window_latency_ms(23_000..29_000, 99);
     assert!(latency_ms <= 1_500, "{latency_ms} ms");
 }
+
+/// Replay takes 70% of the time, and the quorum's round trip 44%. They must overlap.
+#[test]
+fn voters_replay_during_the_round_trips_of_a_distant_quorum() {
+    let mut scenario = Scenario {
+        topology: Topology::create_four_regions(),
+        transfers_per_second: 400,
+        transfer_bytes: 100,
+        transaction_time_us: 1_750,
+        ..Scenario::new(1, 13, 30_000)
+    };
+    scenario.cut_off_region(2_000, 28_000, 1);
+    let latency_ms = run_checked(&scenario).get_window_latency_ms(22_000..28_000, 99);
+    assert!(latency_ms <= 2_000, "{latency_ms} ms");
+}

@@ -52,9 +52,18 @@ pub(super) struct Finalization {
 pub(super) struct ReplayTask {
     pub block: Block,
     pub parent: ChainState,
-    /// Whether a quorum has replayed the block and this node cannot continue without it. Any other
-    /// replay may be cancelled.
-    pub is_required: bool,
+    /// The round with which the replay may be cancelled: the block's own, or that of a descendant.
+    /// `None` if an honest producer has replayed the block and this node cannot continue without it.
+    pub awaiting_round: Option<Round>,
+}
+
+/// What remains to do after [`ForkChoice::answer_queries`].
+#[derive(Default)]
+pub(super) struct QueryOutcome {
+    /// The shortest time for which an open query waits on the clock alone.
+    pub clock_delay: Option<Duration>,
+    /// The round whose block has got a vote before its verdict.
+    pub early_vote_round: Option<Round>,
 }
 
 pub(super) struct ForkChoice {
@@ -100,6 +109,11 @@ impl ForkChoice {
 
     pub fn record_nullification(&mut self, round: Round) {
         self.rounds.record_nullification(round);
+    }
+
+    /// Records that the stream which the authentic `header` seals has arrived whole.
+    pub fn record_streamed_header(&mut self, header: Arc<SignedHeader>) {
+        self.rounds.record_streamed_header(header);
     }
 
     /// Adds a block whose header is authentic, unless it is known or can no longer become final.
@@ -301,26 +315,32 @@ impl ForkChoice {
         }
     }
 
-    /// Answers the queries that can be answered. Returns the shortest time for which an open one
-    /// waits on the clock alone. `stored_height` is the last final height on disk.
-    pub fn answer_queries(&mut self, stored_height: Option<u64>, wall_us: u64) -> Option<Duration> {
-        let mut clock_delays = Vec::new();
+    /// Answers the queries that can be answered. `stored_height` is the last final height on disk.
+    pub fn answer_queries(&mut self, stored_height: Option<u64>, wall_us: u64) -> QueryOutcome {
+        let mut outcome = QueryOutcome::default();
         for query in std::mem::take(&mut self.queries) {
-            match evaluate_query(&query, &self.tree, stored_height, wall_us) {
-                _ if query.reply.is_closed() => continue,
-                Answer::Known(answer) => {
-                    if let (true, QueryKind::Verify(view)) = (answer, &query.question) {
-                        self.rounds.record_vote(Round::of_view(view));
+            let header = (query.round()).and_then(|round| self.rounds.get_streamed_header(round));
+            let answer = evaluate_query(&query, &self.tree, header, stored_height, wall_us);
+            let is_early = matches!(answer, Answer::EarlyVote);
+            match answer {
+                _ if query.reply.is_closed() => {}
+                Answer::Known(false) => drop(query.reply.send(false)),
+                Answer::Known(true) | Answer::EarlyVote => {
+                    if let QueryKind::Verify(view) = &query.question {
+                        let round = Round::of_view(view);
+                        self.rounds.record_vote(round, is_early);
+                        outcome.early_vote_round = is_early.then_some(round);
                     }
-                    let _ = query.reply.send(answer);
-                    continue;
+                    let _ = query.reply.send(true);
                 }
-                Answer::AwaitingClock(delay) => clock_delays.push(delay),
-                Answer::AwaitingData => {}
+                Answer::AwaitingClock(delay) => {
+                    outcome.clock_delay = Some(outcome.clock_delay.unwrap_or(delay).min(delay));
+                    self.queries.push(query);
+                }
+                Answer::AwaitingData => self.queries.push(query),
             }
-            self.queries.push(query);
         }
-        clock_delays.into_iter().min()
+        outcome
     }
 
     /// Returns the progress if it differs from `previous`, and drops what it makes irrelevant.
@@ -390,6 +410,11 @@ impl ForkChoice {
         self.rounds.is_vote_pending(self.get_entered_round())
     }
 
+    /// Returns whether this node has voted for the block of `round` before its verdict.
+    pub fn has_early_vote(&self, round: Round) -> bool {
+        self.rounds.has_early_vote(round)
+    }
+
     pub fn get_unapplied_certificate_count(&self) -> usize {
         self.certificates.len()
     }
@@ -431,33 +456,51 @@ impl ForkChoice {
     pub fn find_replay_task(&self, turn: Option<&ViewContext>) -> Option<ReplayTask> {
         let tasks = self.tree.list_replayable().filter_map(|(node, parent)| {
             let (block_id, round) = (node.block.id(), Round::of_header(&node.block.header));
-            let is_verified = (self.queries.iter()).any(|query| {
-                query.block_id == block_id && matches!(query.question, QueryKind::Verify(_))
-            });
-            let is_required = self.list_endorsed_ids(turn).any(|id| {
-                (self.tree.walk_ancestry(&id)).any(|ancestor| ancestor.block.id() == block_id)
-            });
-            let is_useful = is_verified && round == self.get_entered_round()
-                || !(node.is_deferred || self.rounds.is_skipped(round) || self.is_early(round));
-            (is_required || is_useful).then(|| ReplayTask {
+            let is_descendant = |id: &Hash| {
+                (self.tree.walk_ancestry(id)).any(|ancestor| ancestor.block.id() == block_id)
+            };
+            let is_speculative =
+                !(node.is_deferred || self.rounds.is_skipped(round) || self.is_early(round));
+            let awaiting_round = match self.list_endorsed_ids(turn).any(|id| is_descendant(&id)) {
+                true => None,
+                false => Some(
+                    (self.list_open_blocks())
+                        .filter_map(|(id, round)| is_descendant(&id).then_some(round))
+                        .max()
+                        .or(is_speculative.then_some(round))?,
+                ),
+            };
+            Some(ReplayTask {
                 block: node.block.clone(),
                 parent: parent.clone(),
-                is_required,
+                awaiting_round,
             })
         });
         tasks.min_by_key(|task| Round::of_header(&task.block.header))
     }
 
-    /// Returns the awaited blocks that a quorum has replayed.
+    /// Returns the awaited blocks that an honest producer has replayed. A notarization does not show that.
     fn list_endorsed_ids(&self, turn: Option<&ViewContext>) -> impl Iterator<Item = Hash> {
-        let queried = self.queries.iter().map(|query| match &query.question {
-            QueryKind::Verify(view) => view.parent_id,
-            QueryKind::Certify(_) | QueryKind::IsEpochBoundary => query.block_id,
+        let queried = (self.queries.iter()).filter_map(|query| match &query.question {
+            QueryKind::Verify(view) => Some(view.parent_id),
+            QueryKind::Certify(_) => None,
+            QueryKind::IsEpochBoundary => Some(query.block_id),
         });
         let certified = (self.certificates.values()).map(|certificate| certificate.block_id);
         queried
             .chain(certified)
             .chain(turn.map(|view| view.parent_id))
+    }
+
+    /// Returns the blocks that wait for this node's vote in a view that has not ended, with its round.
+    /// The engine does not ask about one whose parent has no verdict, which only its stream shows.
+    fn list_open_blocks(&self) -> impl Iterator<Item = (Hash, Round)> {
+        let entered_round = self.get_entered_round();
+        let queried = (self.queries.iter())
+            .filter_map(|query| Some((query.block_id, query.round()?)))
+            .filter(move |(_, round)| *round >= entered_round);
+        let streamed = self.rounds.get_streamed_header(entered_round);
+        queried.chain(streamed.map(|header| (header.parent_id, entered_round)))
     }
 
     fn list_awaited_blocks(

@@ -4,22 +4,26 @@ use std::time::Duration;
 
 use meterchain_consensus::ViewContext;
 use meterchain_platform::{NodeEvent, emit_event};
-use meterchain_types::SignedHeader;
 use meterchain_types::timing::{EARLY_VOTE_TIME, MAX_CLOCK_WAIT, get_time_until_slot};
+use meterchain_types::{Rules, SignedHeader};
 
 use super::tree::{BlockTree, Verdict};
 use crate::mailbox::{Query, QueryKind};
 
 pub(super) enum Answer {
     Known(bool),
+    /// The block gets a vote to notarize, although its replay has not ended.
+    EarlyVote,
     AwaitingData,
     AwaitingClock(Duration),
 }
 
 /// `stored_height` is the last final height on disk. The tree finalizes a block before it is synced.
+/// `streamed_header` is that of the query's round, if its whole stream has arrived.
 pub(super) fn evaluate_query(
     query: &Query,
     tree: &BlockTree,
+    streamed_header: Option<&SignedHeader>,
     stored_height: Option<u64>,
     now_us: u64,
 ) -> Answer {
@@ -33,16 +37,22 @@ pub(super) fn evaluate_query(
             node.is_durable,
         ),
         (None, Some(header)) => (header, true, stored_height >= Some(header.height)),
-        (None, None) => return Answer::AwaitingData,
+        (None, None) => match streamed_header.filter(|header| header.id() == query.block_id) {
+            Some(header) if matches!(query.question, QueryKind::Verify(_)) => {
+                (header, false, false)
+            }
+            _ => return Answer::AwaitingData,
+        },
     };
     match &query.question {
         QueryKind::IsEpochBoundary => Answer::Known(header.next_epoch.is_some()),
         QueryKind::Verify(view) if !is_built_for(header, view) => Answer::Known(false),
-        QueryKind::Verify(_) if is_valid => {
+        QueryKind::Verify(_) if is_valid || can_vote_early(header, tree) => {
             match get_time_until_slot(header.slot, now_us).checked_sub(EARLY_VOTE_TIME) {
                 Some(delay) if delay > MAX_CLOCK_WAIT => Answer::Known(false),
                 Some(delay) if !delay.is_zero() => Answer::AwaitingClock(delay),
-                _ => Answer::Known(true),
+                _ if is_valid => Answer::Known(true),
+                _ => Answer::EarlyVote,
             }
         }
         QueryKind::Certify(_) if is_valid && is_durable => {
@@ -64,6 +74,14 @@ pub(super) fn evaluate_query(
         }
         _ => Answer::AwaitingData,
     }
+}
+
+/// Returns whether only the replay of its own block keeps `header` from a verdict, and the rules leave
+/// that verdict to the vote to finalize.
+fn can_vote_early(header: &SignedHeader, tree: &BlockTree) -> bool {
+    (tree.get_node(&header.id())).is_none_or(|node| matches!(node.verdict, Verdict::Pending))
+        && (tree.get_state(&header.parent_id))
+            .is_some_and(|parent| parent.epoch.protocol_version >= Rules::V5.version)
 }
 
 fn is_built_for(header: &SignedHeader, view: &ViewContext) -> bool {
@@ -94,11 +112,11 @@ mod tests {
             reply: oneshot::channel().0,
         };
         assert!(matches!(
-            evaluate_query(&query, &tree, Some(0), 0),
+            evaluate_query(&query, &tree, None, Some(0), 0),
             Answer::AwaitingData
         ));
         assert!(matches!(
-            evaluate_query(&query, &tree, Some(1), 0),
+            evaluate_query(&query, &tree, None, Some(1), 0),
             Answer::Known(true)
         ));
     }

@@ -1,14 +1,21 @@
 //! What consensus has decided about each round above the last final block.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use meterchain_types::SignedHeader;
 
 use crate::wire::Round;
 
 /// A round can have both a notarization and a nullification.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct RoundStatus {
+    /// The header of a stream that has arrived whole. Its block joins the tree after the signature checks.
+    streamed_header: Option<Arc<SignedHeader>>,
     /// Whether this node has told the engine to vote for the block.
     has_vote: bool,
+    /// Whether it did so before the block had a verdict.
+    is_vote_early: bool,
     is_notarized: bool,
     is_nullified: bool,
 }
@@ -28,8 +35,22 @@ impl Rounds {
         self.entered = self.entered.max(round);
     }
 
-    pub fn record_vote(&mut self, round: Round) {
-        self.statuses.entry(round).or_default().has_vote = true;
+    pub fn record_streamed_header(&mut self, header: Arc<SignedHeader>) {
+        let status = self.statuses.entry(Round::of_header(&header)).or_default();
+        status.streamed_header = Some(header);
+    }
+
+    pub fn get_streamed_header(&self, round: Round) -> Option<&SignedHeader> {
+        self.statuses.get(&round)?.streamed_header.as_deref()
+    }
+
+    pub fn record_vote(&mut self, round: Round, is_early: bool) {
+        let status = self.statuses.entry(round).or_default();
+        (status.has_vote, status.is_vote_early) = (true, is_early);
+    }
+
+    pub fn has_early_vote(&self, round: Round) -> bool {
+        (self.statuses.get(&round)).is_some_and(|status| status.is_vote_early)
     }
 
     /// Returns whether the block of `round` may still need a vote that this node has not cast.

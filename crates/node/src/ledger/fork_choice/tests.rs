@@ -1,4 +1,5 @@
 use meterchain_testkit::TestChain;
+use meterchain_types::{Rules, get_block_time_us};
 use tokio::sync::oneshot;
 
 use super::*;
@@ -230,13 +231,14 @@ fn only_a_quorum_can_make_a_node_finish_a_cancelled_replay() {
     let (branch, mut fork_choice) = (build_branch(0, 2), create_fork_choice(&[]));
     let block = &branch[0].0.block;
     fork_choice.add_block(block.clone(), false).unwrap();
-    assert!(!fork_choice.find_replay_task(None).unwrap().is_required);
+    let task = fork_choice.find_replay_task(None).unwrap();
+    assert_eq!(task.awaiting_round, Some(create_round(1)));
     fork_choice.record_cancelled_replay(&block.id());
     (fork_choice.add_block(branch[1].0.block.clone(), false)).unwrap();
     assert!(fork_choice.find_replay_task(None).is_none());
     let _ = fork_choice.add_certificate(get_certificate(&branch, 1), |_| Ok(None));
     let task = fork_choice.find_replay_task(None).unwrap();
-    assert_eq!((&task.block, task.is_required), (block, true));
+    assert_eq!((&task.block, task.awaiting_round), (block, None));
 }
 
 #[test]
@@ -306,4 +308,90 @@ fn blocks_of_skipped_views_count_as_pending_until_a_finalization() {
     assert!(fork_choice.has_pending_bytes(&genesis_id, min_bytes));
     fork_choice.finalize_blocks(siblings[..1].to_vec());
     assert!(!fork_choice.has_pending_bytes(&first.id(), min_bytes));
+}
+
+/// Asks `question` about `block` at its block time, and returns the answer if there is one.
+fn query_block(fork_choice: &mut ForkChoice, block: &Block, question: QueryKind) -> Option<bool> {
+    let (reply, mut receiver) = oneshot::channel();
+    fork_choice.add_query(Query {
+        block_id: block.id(),
+        question,
+        reply,
+    });
+    fork_choice.answer_queries(Some(0), get_block_time_us(block.header.slot).unwrap());
+    receiver.try_recv().ok()
+}
+
+fn query_vote(fork_choice: &mut ForkChoice, block: &Block) -> Option<bool> {
+    let header = &block.header;
+    let view = ViewContext {
+        epoch: header.epoch,
+        view: header.view,
+        parent_view: header.parent_view,
+        parent_id: header.parent_id,
+    };
+    query_block(fork_choice, block, QueryKind::Verify(view))
+}
+
+#[test]
+fn whole_stream_on_a_valid_parent_gets_a_vote_before_its_verdict_from_version_5_on() {
+    for (rules, expected) in [(Rules::V4, None), (Rules::V5, Some(true))] {
+        let mut chain = TestChain::with_rules(rules);
+        let mut fork_choice = ForkChoice::new(chain.head.clone(), vec![chain.head.header.clone()]);
+        let [parent, child] = [(); 2].map(|()| chain.append_block(&[]));
+        assert_eq!(query_vote(&mut fork_choice, &parent), None);
+        for block in [&parent, &child] {
+            fork_choice.record_streamed_header(block.header.clone());
+        }
+        assert_eq!(query_vote(&mut fork_choice, &parent), expected);
+        assert_eq!(
+            fork_choice.has_early_vote(create_round(1)),
+            expected.is_some()
+        );
+        assert_eq!(query_vote(&mut fork_choice, &child), None);
+    }
+}
+
+#[test]
+fn notarized_block_is_certified_only_by_its_verdict() {
+    let (branch, mut fork_choice) = (build_branch(0, 1), create_fork_choice(&[]));
+    let block = &branch[0].0.block;
+    let certify = |fork_choice: &mut ForkChoice| {
+        query_block(fork_choice, block, QueryKind::Certify(create_round(1)))
+    };
+    fork_choice.record_streamed_header(block.header.clone());
+    fork_choice.record_notarization(create_round(1));
+    assert_eq!(certify(&mut fork_choice), None);
+    fork_choice.add_block(block.clone(), true).unwrap();
+    assert_eq!(certify(&mut fork_choice), None);
+    fork_choice.record_invalid_block(&block.id(), "forged".into());
+    assert_eq!(certify(&mut fork_choice), Some(false));
+    assert_eq!(query_vote(&mut fork_choice, block), Some(false));
+}
+
+/// A faulty leader's block can be notarized although it takes minutes to replay.
+#[test]
+fn cancelled_replay_of_a_notarized_block_resumes_only_for_the_view_of_a_child() {
+    let (branch, mut fork_choice) = (build_branch(0, 2), create_fork_choice(&[]));
+    let (block, (reply, _receiver)) = (&branch[0].0.block, oneshot::channel());
+    fork_choice.record_entry(create_round(1));
+    fork_choice.add_block(block.clone(), false).unwrap();
+    fork_choice.record_notarization(create_round(1));
+    fork_choice.add_query(Query {
+        block_id: block.id(),
+        question: QueryKind::Certify(create_round(1)),
+        reply,
+    });
+    let find_round = |fork_choice: &ForkChoice| {
+        (fork_choice.find_replay_task(None)).map(|task| task.awaiting_round.unwrap().view)
+    };
+    assert_eq!(find_round(&fork_choice), Some(1));
+    fork_choice.record_nullification(create_round(1));
+    fork_choice.record_entry(create_round(2));
+    fork_choice.record_cancelled_replay(&block.id());
+    assert_eq!(find_round(&fork_choice), None);
+    fork_choice.record_streamed_header(branch[1].1.header.clone());
+    assert_eq!(find_round(&fork_choice), Some(2));
+    fork_choice.record_entry(create_round(3));
+    assert_eq!(find_round(&fork_choice), None);
 }
