@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use axum::http::HeaderValue;
 use meterchain_chain::ChainState;
-use meterchain_types::TransactionId;
+use meterchain_types::{Hash, TransactionId};
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::config::ApiConfig;
@@ -26,7 +26,15 @@ const MAX_BULK_TASK_COUNT: usize = 4;
 
 pub(crate) struct Context {
     pub config: ApiConfig,
-    pub services: Services,
+    /// `None` on a gateway.
+    services: Option<Services>,
+    pub chain_id: Hash,
+    /// See [`Services::is_devnet`].
+    pub is_devnet: bool,
+    /// See [`Services::render_metrics`].
+    pub render_metrics: Arc<dyn Fn() -> String + Send + Sync>,
+    /// See [`Services::record_refusal`].
+    pub record_refusal: Arc<dyn Fn(&str) + Send + Sync>,
     pub chain_id_text: HeaderValue,
     pub source: Arc<StateSource>,
     pub block_loader: BlockLoader,
@@ -57,7 +65,7 @@ impl Context {
             wake_moderator: WakeModerator::default(),
             source: Arc::new(StateSource::new(
                 services.history.clone(),
-                chain_state,
+                chain_state.into(),
                 Duration::from_millis(config.max_age_ms),
                 services.read_boot_time.clone(),
             )),
@@ -84,8 +92,17 @@ impl Context {
             rates: ClientRateLimiter::new(config.max_rate_per_client),
             refusal_budget: RefusalBudget::new(config.max_refusal_rate, Instant::now()),
             config,
-            services,
+            chain_id: services.chain.id(),
+            is_devnet: services.is_devnet,
+            render_metrics: services.render_metrics.clone(),
+            record_refusal: services.record_refusal.clone(),
+            services: Some(services),
         }
+    }
+
+    /// Returns the parts of a node that executes and stores the chain. It fails on a gateway.
+    pub fn get_node_services(&self) -> ApiResult<&Services> {
+        self.services.as_ref().ok_or_else(ApiError::not_on_gateway)
     }
 
     /// Wakes whatever waits for a block or for a change of health.

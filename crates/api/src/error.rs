@@ -120,6 +120,12 @@ impl ApiError {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, "draining", message)
     }
 
+    /// The request needs blocks or state that a gateway does not have.
+    pub fn not_on_gateway() -> Self {
+        let message = "this node is a gateway, which does not serve this request; use a follower";
+        Self::new(StatusCode::FORBIDDEN, "not_on_gateway", message)
+    }
+
     pub fn rate_limited(message: impl ToString) -> Self {
         Self::new(StatusCode::TOO_MANY_REQUESTS, "rate_limited", message)
     }

@@ -7,7 +7,6 @@ use std::future::pending;
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
-use meterchain_chain::ChainState;
 use meterchain_models::{ReceiptDetail, TransactionResult, TransactionStatus};
 use meterchain_types::TransactionId;
 use tokio::time::sleep;
@@ -18,6 +17,7 @@ use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::feeds::transaction_tracker::{Decision, create_final_decision, create_result};
 use crate::limits::{Flow, Lease, Resource};
+use crate::queries::head_state::HeadState;
 use crate::queries::receipts::ReceiptDecoder;
 
 /// Once a job's failed searches have taken this long, its remaining ids get the same error.
@@ -130,7 +130,7 @@ fn search_ids(
                 if reads_archive && failure_duration >= MAX_FAILURE_DURATION {
                     outage = Some(error.clone());
                 }
-                let result = describe_failed_lookup(state, id, error);
+                let result = describe_failed_lookup(context, state, id, error);
                 decisions.push(create_state_decision(state, result));
             }
         }
@@ -149,13 +149,13 @@ fn search_ids(
 /// sends a replacement could pay twice.
 fn search_history(
     context: &Context,
-    state: &ChainState,
+    state: &HeadState,
     id: TransactionId,
     detail: ReceiptDetail,
     reads_archive: bool,
     decoder: &mut ReceiptDecoder<'_>,
 ) -> ApiResult<Option<Decision>> {
-    let history = context.source.select_history(reads_archive);
+    let history = context.source.select_history(reads_archive)?;
     // A backfill can extend the history during the search, and pruning can shorten it.
     let initial_first_height = context.source.get_first_height()?;
     let was_covered = history.covers_lifetime(id.expiry_slot())?;
@@ -166,13 +166,21 @@ fn search_history(
             decoder,
         )));
     }
-    if !state.history.contains(&id) && was_covered && history.covers_lifetime(id.expiry_slot())? {
+    if !context.source.is_final(state, &id)
+        && was_covered
+        && history.covers_lifetime(id.expiry_slot())?
+    {
         // A stale node can have missed a recovery, after which the transaction has run.
         context.source.get_head().check_fresh()?;
         let result = create_result(Some(id), TransactionStatus::Expired);
         return Ok(Some(create_state_decision(state, result)));
     }
-    if !reads_archive && context.services.history.searches_archive(id.expiry_slot()) {
+    if !reads_archive
+        && context
+            .source
+            .get_history()?
+            .searches_archive(id.expiry_slot())
+    {
         return Ok(None);
     }
     let first_height = (context.source.get_first_height()?).max(initial_first_height);
@@ -184,11 +192,12 @@ fn search_history(
 
 /// The result is never `refused`, because the transaction can have run.
 fn describe_failed_lookup(
-    state: &ChainState,
+    context: &Context,
+    state: &HeadState,
     id: TransactionId,
     error: ApiError,
 ) -> TransactionResult {
-    let status = match state.history.contains(&id) {
+    let status = match context.source.is_final(state, &id) {
         true => TransactionStatus::Final,
         false => TransactionStatus::Unknown,
     };
@@ -198,7 +207,7 @@ fn describe_failed_lookup(
     }
 }
 
-fn create_state_decision(state: &ChainState, result: TransactionResult) -> Decision {
+fn create_state_decision(state: &HeadState, result: TransactionResult) -> Decision {
     Decision {
         result,
         height: state.header.height,

@@ -3,7 +3,6 @@
 use std::cell::LazyCell;
 use std::time::Duration;
 
-use meterchain_chain::ChainState;
 use meterchain_mempool::{AdmissionResult, Origin};
 use meterchain_models::{TransactionResult, TransactionStatus};
 use meterchain_types::{Refusal, SignedTransaction, TransactionId};
@@ -13,6 +12,8 @@ use crate::caller::{Caller, MIN_HEIGHT_TIMEOUT};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::feeds::transaction_tracker::{create_refused_result, create_result};
+use crate::queries::head_state::HeadState;
+use crate::services::Services;
 
 const MEMPOOL_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -30,7 +31,7 @@ pub fn check_submissions_allowed(caller: &Caller) -> ApiResult<()> {
     let (context, now) = (&caller.context, Instant::now().into());
     context.source.get_head().check_caught_up()?;
     if (context.refusal_budget).should_shed_request(&caller.connection.last_refusal, now) {
-        (context.services.record_refusal)("overloaded");
+        (context.record_refusal)("overloaded");
         return Err(ApiError::overloaded(
             "the mempool has no room for this connection's transactions; retry later or at another node",
         ));
@@ -45,6 +46,13 @@ pub async fn admit_transactions(
     min_heights: MinHeights,
 ) -> Vec<TransactionResult> {
     let context = &*caller.context;
+    let services = match context.get_node_services() {
+        Ok(services) => services,
+        Err(error) => {
+            let refuse = |id| create_refused_result(Some(id), error.clone());
+            return (transactions.iter().map(SignedTransaction::id).map(refuse)).collect();
+        }
+    };
     let summaries = Vec::from_iter((transactions.iter()).map(|transaction| {
         (
             transaction.id(),
@@ -53,15 +61,23 @@ pub async fn admit_transactions(
         )
     }));
     let was_stale = context.source.get_head().is_stale();
-    let is_behind = context.services.mempool.get_final_height() < min_heights.refusal;
+    let is_behind = services.mempool.get_final_height() < min_heights.refusal;
     let admissions = match is_behind {
-        true => Box::pin(submit_ahead_of_state(context, transactions, min_heights)).await,
-        false => submit_transactions(context, transactions).await,
+        true => {
+            Box::pin(submit_ahead_of_state(
+                context,
+                services,
+                transactions,
+                min_heights,
+            ))
+            .await
+        }
+        false => submit_transactions(context, services, transactions).await,
     };
     let head = context.source.get_head();
     let state = &head.chain_state;
     // In a pool with room, `pending_limit` concerns one sender, and others can share its connection.
-    let is_nearly_full = LazyCell::new(|| context.services.mempool.is_nearly_full());
+    let is_nearly_full = LazyCell::new(|| services.mempool.is_nearly_full());
     let mut capacity_refusal_count = 0;
     let chain_incarnation = head.get_incarnation();
     let describe_admission = |((id, sender, incarnation), admission)| match admission {
@@ -90,8 +106,8 @@ pub async fn admit_transactions(
                     record_refusal(context, Some(id), Refusal::NotReady {})
                 }
                 Refusal::PendingLimit { .. } | Refusal::MempoolFull {} => {
-                    (context.services.record_refusal)(refusal.code());
-                    let delay = context.services.mempool.compute_retry_delay(&sender);
+                    (context.record_refusal)(refusal.code());
+                    let delay = services.mempool.compute_retry_delay(&sender);
                     create_refused_result(Some(id), ApiError::from(refusal).with_retry_delay(delay))
                 }
                 refusal => record_refusal(context, Some(id), refusal),
@@ -111,9 +127,9 @@ pub async fn admit_transactions(
 }
 
 /// Returns whether the transaction `id` may be final or expired in `state` or in a certified block.
-pub fn may_be_decided(context: &Context, state: &ChainState, id: &TransactionId) -> bool {
+pub fn may_be_decided(context: &Context, state: &HeadState, id: &TransactionId) -> bool {
     id.expiry_slot() <= state.header.slot
-        || state.history.contains(id)
+        || context.source.is_final(state, id)
         || context
             .find_certified_height(id, state.header.height)
             .is_some()
@@ -124,33 +140,35 @@ pub fn record_refusal(
     id: Option<TransactionId>,
     refusal: Refusal,
 ) -> TransactionResult {
-    (context.services.record_refusal)(refusal.code());
+    (context.record_refusal)(refusal.code());
     create_refused_result(id, refusal.into())
 }
 
 async fn submit_transactions(
     context: &Context,
+    services: &Services,
     transactions: Vec<SignedTransaction>,
 ) -> Vec<AdmissionResult> {
     let origin = match context.source.get_head().is_stale() {
         true => Origin::StaleClient,
         false => Origin::Client,
     };
-    (context.services.admission.submit(transactions, origin)).await
+    (services.admission.submit(transactions, origin)).await
 }
 
 /// Submits for a client that has seen a block which the mempool lacks. Nearly all transactions pass
 /// on the older state, so only the refused ones wait for the newer one.
 async fn submit_ahead_of_state(
     context: &Context,
+    services: &Services,
     transactions: Vec<SignedTransaction>,
     min_heights: MinHeights,
 ) -> Vec<AdmissionResult> {
     let not_ready = AdmissionResult::Refused(Refusal::NotReady {});
-    if !wait_for_mempool(context, min_heights.admission).await {
+    if !wait_for_mempool(context, services, min_heights.admission).await {
         return vec![not_ready; transactions.len()];
     }
-    let mut admissions = submit_transactions(context, transactions.clone()).await;
+    let mut admissions = submit_transactions(context, services, transactions.clone()).await;
     let depends_on_state = |admission: &AdmissionResult| match admission {
         AdmissionResult::Refused(refusal) => !matches!(refusal, Refusal::MempoolFull {}),
         _ => false,
@@ -159,8 +177,8 @@ async fn submit_ahead_of_state(
         .filter(|(admission, _)| depends_on_state(admission))
         .unzip();
     if !retries.is_empty() && min_heights.refusal > min_heights.admission {
-        let new_admissions = match wait_for_mempool(context, min_heights.refusal).await {
-            true => submit_transactions(context, retries).await,
+        let new_admissions = match wait_for_mempool(context, services, min_heights.refusal).await {
+            true => submit_transactions(context, services, retries).await,
             false => vec![not_ready; retries.len()],
         };
         for (admission, new_admission) in refusals.into_iter().zip(new_admissions) {
@@ -171,11 +189,11 @@ async fn submit_ahead_of_state(
 }
 
 /// Returns whether the mempool's state reaches `height` soon.
-async fn wait_for_mempool(context: &Context, height: u64) -> bool {
+async fn wait_for_mempool(context: &Context, services: &Services, height: u64) -> bool {
     let wait = async {
         context.source.wait_for_height(height).await;
         // The mempool gets each block just after the head does.
-        while context.services.mempool.get_final_height() < height {
+        while services.mempool.get_final_height() < height {
             sleep(MEMPOOL_POLL_INTERVAL).await;
         }
     };

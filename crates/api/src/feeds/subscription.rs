@@ -262,7 +262,7 @@ impl Subscription {
             if !self.is_branch_checked() {
                 match self.rewind_position()? {
                     Some(block) => {
-                        let now = (self.caller.context.services.read_boot_time)();
+                        let now = (self.caller.context.source.get_head().read_boot_time)();
                         return Ok(self.start_wait(WaitCause::BranchCheck(block, now)));
                     }
                     None => continue,

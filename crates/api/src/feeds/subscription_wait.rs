@@ -210,7 +210,7 @@ fn check_topics(context: &Context, range: TopicRange) -> ApiResult<()> {
         return Ok(());
     }
     let read_slot = |height| {
-        let header = context.services.history.read_header(height);
+        let header = context.source.read_header(height);
         header.map(|header| header.map_or(u64::MAX, |header| header.slot))
     };
     let last_slot = read_slot(range.last_height.min(state.header.height))?;

@@ -237,7 +237,7 @@ fn search_recent_blocks(
     let delivered_height = context.delivery.get_height();
     let head = context.source.get_head();
     let (state, height) = (&head.chain_state, head.chain_state.header.height);
-    let is_applied = state.header.slot > id.expiry_slot() || state.history.contains(&id);
+    let is_applied = state.header.slot > id.expiry_slot() || context.source.is_final(state, &id);
     let (heights, fallback) = match is_applied {
         true => (0..=height, Search::NeedsLookup),
         false if accepts_unapplied => (height + 1..=delivered_height, Search::Undecided),

@@ -39,7 +39,7 @@ fn are_routes_public(context: &Context) -> bool {
     context
         .config
         .public_admin_routes
-        .unwrap_or(context.services.is_devnet)
+        .unwrap_or(context.is_devnet)
 }
 
 impl RequestScope {

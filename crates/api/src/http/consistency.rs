@@ -67,7 +67,7 @@ pub fn parse_requirements(context: &Context, headers: &HeaderMap) -> ApiResult<R
 }
 
 pub fn check_chain_id(context: &Context, expected: Option<Hash>) -> ApiResult<()> {
-    let chain_id = context.services.chain.id();
+    let chain_id = context.chain_id;
     if let Some(expected) = expected
         && expected != chain_id
     {

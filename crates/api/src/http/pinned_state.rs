@@ -1,19 +1,19 @@
 //! The state that a read's `height` parameter selects.
 
 use axum::http::StatusCode;
-use meterchain_storage::PastState;
 use serde_json::json;
 
 use crate::error::{ApiError, ApiResult};
 use crate::http::consistency::wait_for_head;
 use crate::http::request_scope::RequestScope;
+use crate::queries::head_state::StateView;
 
 /// The contents after one final block.
 pub struct PinnedState {
     pub height: u64,
     pub slot: u64,
     /// `None` for the head's state.
-    pub past: Option<PastState>,
+    pub past: Option<StateView>,
 }
 
 /// Evaluates `$read` with `$state` bound to the `StateReader` that `$pinned` selects in `$scope`.
@@ -48,14 +48,14 @@ impl RequestScope {
                 past: None,
             });
         };
-        let services = &self.context.services;
+        let services = self.context.get_node_services()?;
         if let Some(past) = services.state_store.read_state_at(height)?
             && let Some(header) = services.history.read_header(height)?
         {
             return Ok(PinnedState {
                 height,
                 slot: header.slot,
-                past: Some(past),
+                past: Some(StateView::Past(past.into())),
             });
         }
         let first_height =

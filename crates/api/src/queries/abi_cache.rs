@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use lru::LruCache;
 use meterchain_abi::{Abi, AbiError};
-use meterchain_chain::ChainState;
 use meterchain_chain::records::{read_code, read_contract};
-use meterchain_state::State;
+use meterchain_state::StateReader;
 use meterchain_types::{Hash, LocalFault, Name};
 use parking_lot::Mutex;
 
 use crate::error::{ApiError, ApiResult};
+use crate::queries::head_state::HeadState;
 
 const CACHED_ABI_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 
@@ -38,7 +38,11 @@ impl Default for AbiCache {
 }
 
 impl AbiCache {
-    pub fn load_abi(&self, state: &State, code_hash: &Hash) -> Result<ParsedAbi, LocalFault> {
+    pub fn load_abi(
+        &self,
+        state: &impl StateReader,
+        code_hash: &Hash,
+    ) -> Result<ParsedAbi, LocalFault> {
         if let Some(abi) = self.by_code_hash.lock().get(code_hash) {
             return Ok(abi.clone());
         }
@@ -49,7 +53,7 @@ impl AbiCache {
 
     /// Returns the ABI that decodes the receipts of `slot`. A local fault leaves them undecoded,
     /// because it must not hide that a transaction is final.
-    pub fn find_receipt_abi(&self, head: &ChainState, contract: Name, slot: u64) -> ReceiptAbi {
+    pub fn find_receipt_abi(&self, head: &HeadState, contract: Name, slot: u64) -> ReceiptAbi {
         self.load_receipt_abi(head, contract, slot)
             .inspect_err(|fault| tracing::error!(%fault, %contract, "cannot read an ABI"))
             .ok()?
@@ -57,7 +61,7 @@ impl AbiCache {
 
     pub fn load_receipt_abi(
         &self,
-        head: &ChainState,
+        head: &HeadState,
         contract: Name,
         slot: u64,
     ) -> Result<ReceiptAbi, LocalFault> {
@@ -77,7 +81,12 @@ impl AbiCache {
         self.by_slot.lock().clear();
     }
 
-    pub fn load_active_abi(&self, state: &State, contract: Name, slot: u64) -> ApiResult<Arc<Abi>> {
+    pub fn load_active_abi(
+        &self,
+        state: &impl StateReader,
+        contract: Name,
+        slot: u64,
+    ) -> ApiResult<Arc<Abi>> {
         let code_hash = find_active_code_hash(state, contract, slot)?
             .ok_or_else(|| ApiError::unknown_contract(contract))?;
         Ok(self.load_abi(state, &code_hash)??)
@@ -85,7 +94,7 @@ impl AbiCache {
 }
 
 pub fn find_active_code_hash(
-    state: &State,
+    state: &impl StateReader,
     contract: Name,
     slot: u64,
 ) -> Result<Option<Hash>, LocalFault> {

@@ -52,10 +52,9 @@ pub fn check_stored_block(
     head: &FinalHead,
     block: BlockReference,
 ) -> ApiResult<()> {
-    let history = &source.history;
-    let is_on_branch = if let Some(header) = history.read_header(block.height)? {
-        BlockReference::from(&header) == block
-    } else if let Some(child) = history.read_header(block.height + 1)? {
+    let is_on_branch = if let Some(header) = source.read_header(block.height)? {
+        BlockReference::from(&*header) == block
+    } else if let Some(child) = source.read_header(block.height + 1)? {
         child.parent_id == block.id
     } else {
         let subject = format!("height {}", block.height);

@@ -3,18 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meterchain_chain::ChainState;
 use meterchain_models::Freshness;
 use meterchain_types::{Lineage, Refusal};
 use serde_json::json;
 
 use crate::error::{ApiError, ApiResult};
 use crate::health::{BootTime, NodeHealth, SyncReport};
+use crate::queries::head_state::HeadState;
 
 /// What the API answers from.
 #[derive(Clone)]
 pub struct FinalHead {
-    pub chain_state: ChainState,
+    pub chain_state: HeadState,
     /// The recoveries on the node's branch.
     pub lineage: Lineage,
     pub report: SyncReport,

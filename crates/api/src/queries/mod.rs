@@ -5,6 +5,7 @@ pub(crate) mod block_cache;
 pub(crate) mod block_loader;
 pub(crate) mod branch_check;
 pub(crate) mod final_head;
+pub(crate) mod head_state;
 pub(crate) mod indexed_block;
 pub(crate) mod indexes;
 pub(crate) mod postings;

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use meterchain_abi::Abi;
-use meterchain_chain::ChainState;
 use meterchain_types::{Block, LocalFault, Name};
 use parking_lot::RwLock;
 
 use crate::queries::abi_cache::AbiCache;
+use crate::queries::head_state::HeadState;
 
 /// About three minutes of topics at 4,000 events a second. An idle feed's position is 45 s old at most.
 const MAX_CACHED_BYTES: usize = 8 << 20;
@@ -60,7 +60,7 @@ impl Postings {
     /// Fails if the ABI of an event cannot be read.
     pub fn build(
         abis: &AbiCache,
-        state: &ChainState,
+        state: &HeadState,
         block: &Block,
         field: FilterField,
     ) -> Result<Self, LocalFault> {

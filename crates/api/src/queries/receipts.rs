@@ -1,7 +1,6 @@
 //! Converts blocks and their entries to the API's models.
 
 use meterchain_abi::{Abi, AbiError};
-use meterchain_chain::ChainState;
 use meterchain_models::{
     self as models, BriefReceipt, ErrorDetails, JsonText, ReceiptDetail, RecordedInput,
     SelectedReceipt,
@@ -14,6 +13,7 @@ use meterchain_types::{
 use serde_json::value::{RawValue, to_raw_value};
 
 use crate::queries::abi_cache::{AbiCache, ReceiptAbi};
+use crate::queries::head_state::HeadState;
 
 /// An ABI can turn one byte into 128 bytes of JSON. Beyond this much, a response has hex instead.
 pub const MAX_DECODED_BYTES: usize = 32 << 20;
@@ -59,7 +59,7 @@ impl<'a> From<&'a meterchain_storage::StoredTransaction> for FinalEntry<'a> {
 pub struct ReceiptDecoder<'a> {
     abis: &'a AbiCache,
     /// Any state at or after the receipts: it keeps all earlier deployments.
-    head: &'a ChainState,
+    head: &'a HeadState,
     /// The latest contract and slot with their ABI, which spares most receipts the cache's lock.
     last_abi: Option<((Name, u64), ReceiptAbi)>,
     /// The size of the arguments, return values and events so far.
@@ -67,7 +67,7 @@ pub struct ReceiptDecoder<'a> {
 }
 
 impl<'a> ReceiptDecoder<'a> {
-    pub fn new(abis: &'a AbiCache, head: &'a ChainState) -> Self {
+    pub fn new(abis: &'a AbiCache, head: &'a HeadState) -> Self {
         Self {
             abis,
             head,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use meterchain_chain::ChainState;
 use meterchain_models::BlockReference;
 use meterchain_storage::HistoryStore;
-use meterchain_types::{FinalBlock, LocalFault, Name};
+use meterchain_types::{FinalBlock, LocalFault, Name, SignedHeader, TransactionId};
 use parking_lot::Mutex;
 use serde_json::json;
 use tokio::sync::watch;
@@ -16,6 +16,7 @@ use crate::health::{ArrivalEstimator, BootTime, SyncPhase, SyncReport};
 use crate::queries::abi_cache::AbiCache;
 use crate::queries::block_cache::BlockCache;
 use crate::queries::final_head::FinalHead;
+use crate::queries::head_state::HeadState;
 use crate::queries::indexed_block::IndexedBlock;
 use crate::queries::postings::{FilterField, Postings, PostingsCache};
 use crate::queries::topic_coverage::{TopicCoverage, TopicCoverageCache};
@@ -26,7 +27,8 @@ const MAX_RECENT_BLOCK_BYTES: usize = 144 << 20;
 const MAX_STORED_BLOCK_BYTES: usize = 48 << 20;
 
 pub struct StateSource {
-    pub history: HistoryStore,
+    /// `None` on a gateway.
+    history: Option<HistoryStore>,
     head: watch::Sender<Arc<FinalHead>>,
     arrivals: Mutex<ArrivalEstimator>,
     /// The latest final blocks, including certified ones that are not applied yet.
@@ -41,7 +43,7 @@ pub struct StateSource {
 impl StateSource {
     pub fn new(
         history: HistoryStore,
-        chain_state: ChainState,
+        chain_state: HeadState,
         max_age: Duration,
         read_boot_time: Arc<dyn Fn() -> BootTime + Send + Sync>,
     ) -> Self {
@@ -61,7 +63,28 @@ impl StateSource {
             postings: PostingsCache::default(),
             abis: AbiCache::default(),
             topic_coverage: TopicCoverageCache::default(),
-            history,
+            history: Some(history),
+        }
+    }
+
+    /// Returns the stored blocks. It fails on a gateway.
+    pub fn get_history(&self) -> ApiResult<&HistoryStore> {
+        self.history.as_ref().ok_or_else(ApiError::not_on_gateway)
+    }
+
+    /// Returns the header at `height`, if the history has it. It needs a read thread.
+    pub fn read_header(&self, height: u64) -> ApiResult<Option<Arc<SignedHeader>>> {
+        Ok(self.get_history()?.read_header(height)?.map(Arc::new))
+    }
+
+    /// Returns whether `state` is known to include the transaction `id`, which it is until its expiry.
+    pub fn is_final(&self, state: &HeadState, id: &TransactionId) -> bool {
+        match &state.replica {
+            Some(replica) => replica.history.contains(id),
+            None => (self
+                .recent_blocks
+                .find_transaction_block(id, 0..=state.header.height))
+            .is_some(),
         }
     }
 
@@ -75,13 +98,17 @@ impl StateSource {
         }
         // Whoever sees the new head then finds its block.
         self.recent_blocks.insert_block(&block.block);
-        let lineage = self.history.get_lineage();
+        let lineage = self
+            .history
+            .as_ref()
+            .map(HistoryStore::get_lineage)
+            .unwrap_or_default();
         self.update_head(|head| {
             head.lineage = lineage;
             let (slot, now) = (chain_state.header.slot, (head.read_boot_time)());
             head.due_time = self.arrivals.lock().estimate_due_time(slot, now);
             head.generation += u64::from(!is_child);
-            head.chain_state = chain_state.clone();
+            head.chain_state = chain_state.clone().into();
         });
     }
 
@@ -134,20 +161,20 @@ impl StateSource {
         }
     }
 
-    pub fn select_history(&self, reads_archive: bool) -> HistoryStore {
-        match reads_archive {
-            true => self.history.clone(),
-            false => self.history.without_archive(),
-        }
+    pub fn select_history(&self, reads_archive: bool) -> ApiResult<HistoryStore> {
+        self.get_history().map(|history| match reads_archive {
+            true => history.clone(),
+            false => history.without_archive(),
+        })
     }
 
     pub fn is_archived(&self, height: u64) -> bool {
-        self.history.is_only_in_archive(height)
+        (self.history.as_ref()).is_some_and(|history| history.is_only_in_archive(height))
     }
 
     /// Returns the height of the oldest stored block.
-    pub fn get_first_height(&self) -> Result<u64, LocalFault> {
-        Ok(self.history.get_first_height()?.unwrap_or(0))
+    pub fn get_first_height(&self) -> ApiResult<u64> {
+        Ok(self.get_history()?.get_first_height()?.unwrap_or(0))
     }
 
     /// Returns the block at `height` from memory, or else from the history.
@@ -187,7 +214,7 @@ impl StateSource {
                 .with_details(json!({ "final_height": final_height }))
                 .into_retryable());
         }
-        let history = &self.history;
+        let history = self.get_history()?;
         let describe_gap = |fault| match (history.find_archive_gap(height), &fault) {
             (gap, &LocalFault::LostBlocks { next_height }) => {
                 ApiError::from(fault).with_details(json!({
@@ -226,7 +253,7 @@ impl StateSource {
     /// It reads `state`, and so needs a read thread.
     pub fn load_topic_coverage(
         &self,
-        state: &ChainState,
+        state: &HeadState,
         contract: Option<Name>,
         event: Option<Name>,
     ) -> Result<TopicCoverage, LocalFault> {

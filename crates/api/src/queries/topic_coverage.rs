@@ -7,7 +7,6 @@ use std::sync::Arc;
 use ahash::HashMap;
 use axum::http::StatusCode;
 use meterchain_abi::Abi;
-use meterchain_chain::ChainState;
 use meterchain_chain::records::read_contract;
 use meterchain_state::StateReader;
 use meterchain_types::state_key::CONTRACT_PREFIX;
@@ -19,6 +18,7 @@ use serde_json::json;
 
 use crate::error::{ApiError, ApiResult};
 use crate::queries::abi_cache::AbiCache;
+use crate::queries::head_state::HeadState;
 
 /// Keeps each contract's periods until its next deployment is activated.
 #[derive(Default)]
@@ -62,7 +62,7 @@ impl TopicCoverage {
     pub fn load(
         cache: &TopicCoverageCache,
         abi_cache: &AbiCache,
-        state: &ChainState,
+        state: &HeadState,
         contract: Option<Name>,
         event: Option<Name>,
     ) -> Result<Self, LocalFault> {
@@ -165,7 +165,7 @@ fn ranges_overlap(left: &Range<u64>, right: &Range<u64>) -> bool {
 }
 
 /// Only the accounts that the operator permits can deploy, so there are few.
-fn list_contracts(state: &ChainState) -> Result<Vec<Name>, LocalFault> {
+fn list_contracts(state: &HeadState) -> Result<Vec<Name>, LocalFault> {
     let records = state.state.scan(&[CONTRACT_PREFIX], None, usize::MAX)?;
     let names = records.iter().map(|(key, _)| decode::<(u8, Name)>(key));
     Ok(Vec::from_iter(names.flatten().map(|(_, name)| name)))
@@ -174,7 +174,7 @@ fn list_contracts(state: &ChainState) -> Result<Vec<Name>, LocalFault> {
 fn load_periods(
     cache: &TopicCoverageCache,
     abi_cache: &AbiCache,
-    state: &ChainState,
+    state: &HeadState,
     contract: Name,
 ) -> Result<Arc<ContractPeriods>, LocalFault> {
     let mut versions = read_contract(&state.state, &contract)?

@@ -121,7 +121,7 @@ pub fn replay_changes(
         height: last_height,
     };
     if !is_near(after, end)
-        || !(context.services.state_store).can_cache_heights(after.height..=last_height)
+        || !(context.get_node_services()?.state_store).can_cache_heights(after.height..=last_height)
     {
         return Ok(None);
     }
@@ -169,7 +169,7 @@ fn compute_block_delta(
     height: u64,
     state: Option<&PastState>,
 ) -> ApiResult<Option<Delta>> {
-    let state_store = &context.services.state_store;
+    let state_store = &context.get_node_services()?.state_store;
     let Some(change_sets) = state_store.read_changes_at(height)? else {
         return Ok(None);
     };

@@ -48,12 +48,14 @@ impl BlockState {
         let slot = match context.source.find_block_reference(head, height) {
             Some(block) => Some(block.slot),
             None => context
-                .services
-                .history
+                .source
                 .read_header(height)?
                 .map(|header| header.slot),
         };
-        let state = context.services.state_store.read_state_at(height)?;
+        let state = context
+            .get_node_services()?
+            .state_store
+            .read_state_at(height)?;
         Ok(slot.zip(state).map(|(slot, state)| Self {
             position: Position {
                 incarnation: head.get_incarnation(),
@@ -149,7 +151,11 @@ impl Updater {
                 head_height - height <= MAX_LAG_BLOCK_COUNT && context.rows.count_feeds() > 0
             })
             .and_then(|height| {
-                let changes = context.services.state_store.read_changes_at(height + 1);
+                let changes = context
+                    .get_node_services()
+                    .ok()?
+                    .state_store
+                    .read_changes_at(height + 1);
                 Some((read_block(height + 1)?, Some(changes.ok()??)))
             });
         let Some((block, changes)) = next_block.or_else(|| Some((read_block(head_height)?, None)))

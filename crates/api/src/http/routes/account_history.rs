@@ -228,7 +228,7 @@ async fn answer_with_page<T: Serialize>(
             if let Some(name) = account {
                 filter.sponsor = has_been_sponsor(scope, name)?.then_some(name);
             }
-            let history = scope.context.source.select_history(reads_archive);
+            let history = scope.context.source.select_history(reads_archive)?;
             let mut limit = limit;
             loop {
                 let initial_first_height = scope.context.source.get_first_height()?;

@@ -137,7 +137,8 @@ pub async fn list_headers(
     let from_height = range.from_height.unwrap_or(latest_page_start);
     let reads_archive = scope.context.source.is_archived(from_height);
     let read = move |scope: &RequestScope| {
-        let find_lost_end = |height| match scope.context.services.history.read_header(height) {
+        let history = scope.context.source.get_history()?;
+        let find_lost_end = |height| match history.read_header(height) {
             Err(LocalFault::LostBlocks { next_height }) => Some(Ok(next_height)),
             result => result.err().map(Err),
         };

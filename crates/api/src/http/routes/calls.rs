@@ -33,14 +33,18 @@ const SCAN_LENGTH: usize = 64;
 pub async fn get_call(scope: RequestScope, Path(id): Path<CallId>) -> ApiResult<Response> {
     let scope = scope.wait_for_state(None).await?;
     let expiry_slot = id.transaction_id().expiry_slot();
-    let reads_archive = scope.context.services.history.searches_archive(expiry_slot);
+    let reads_archive = scope
+        .context
+        .get_node_services()?
+        .history
+        .searches_archive(expiry_slot);
     let read = move |scope: &RequestScope| Ok(Payload::from_json(&describe_call(scope, id)?));
     scope.read_stored_payload(reads_archive, read).await
 }
 
 fn describe_call(scope: &RequestScope, id: CallId) -> ApiResult<CallInfo> {
     let (context, head) = (&scope.context, &scope.head.chain_state);
-    let (history, transaction_id) = (&context.services.history, id.transaction_id());
+    let (history, transaction_id) = (&context.get_node_services()?.history, id.transaction_id());
     let digest = read_owed_call_digest(&head.state, &id)?;
     let owed_call = (read_owed_call(&head.state, &id)?.map(OwedRecord::Call))
         .or(digest.map(OwedRecord::Digest));
@@ -136,7 +140,7 @@ fn read_page(scope: &RequestScope, filter: &OwedCallFilter) -> ApiResult<OwedCal
         undescribed_ids: Vec::new(),
         next_cursor: filter.cursor,
     };
-    let history = &scope.context.services.history;
+    let history = &scope.context.get_node_services()?.history;
     // The calls of one digest follow each other, and share one lookup.
     let (mut lookup_id, mut stored, mut stored_bytes) = (None, None, 0);
     for _ in 0..MAX_SCANNED_COUNT / SCAN_LENGTH {

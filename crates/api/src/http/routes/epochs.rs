@@ -40,7 +40,7 @@ fn describe_producers(scope: &RequestScope) -> ApiResult<ProducerList> {
     let block_count = LIVENESS_ROTATION_COUNT * head.epoch.producers.len() as u64;
     let mut headers = Vec::new();
     for height in (1..=height).rev().take(block_count as usize) {
-        headers.extend(scope.context.services.history.read_header(height)?);
+        headers.extend(scope.context.source.read_header(height)?);
     }
     let is_conclusive = headers.len() as u64 == block_count && !scope.head.get_freshness().stale;
     let oldest_epoch = match headers.last() {

@@ -12,7 +12,7 @@ use crate::payload::Payload;
 #[utoipa::path(get, path = "/metrics", operation_id = "getMetrics", responses((status = OK, body = String)))]
 pub async fn get_metrics(scope: RequestScope) -> ApiResult<Response> {
     scope.check_admin_access()?;
-    let mut text = (scope.context.services.render_metrics)();
+    let mut text = (scope.context.render_metrics)();
     append_api_metrics(&scope, &mut text).map_err(ApiError::internal)?;
     let payload = Payload::new("text/plain; version=0.0.4; charset=utf-8", text.into());
     Ok(payload.into_response(&scope.connection))

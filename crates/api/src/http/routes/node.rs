@@ -18,14 +18,14 @@ use crate::http::request_scope::RequestScope;
 pub async fn get_status(
     RequestScope { context, head, .. }: RequestScope,
 ) -> ApiResult<Json<NodeStatus>> {
-    let (services, header) = (&context.services, &head.chain_state.header);
+    let (services, header) = (context.get_node_services()?, &head.chain_state.header);
     let (freshness, mempool) = (head.get_freshness(), services.mempool.get_status());
     let first_height = context.source.get_first_height()?;
     Ok(Json(NodeStatus {
         ready: !freshness.stale && first_height <= services.history.get_required_height(),
         stale: freshness.stale,
         age_ms: freshness.age_ms,
-        chain_id: services.chain.id(),
+        chain_id: context.chain_id,
         incarnation: freshness.incarnation,
         protocol_version: freshness.protocol_version,
         first_height,
@@ -53,7 +53,7 @@ pub async fn get_chain(scope: RequestScope) -> ApiResult<Response> {
 fn describe_chain(RequestScope { context, head, .. }: &RequestScope) -> ApiResult<ChainInfo> {
     let epoch = &head.chain_state.epoch;
     Ok(ChainInfo {
-        chain_id: context.services.chain.id(),
+        chain_id: context.chain_id,
         incarnation: head.get_incarnation(),
         protocol_version: epoch.protocol_version,
         epoch: epoch.epoch,
@@ -66,7 +66,7 @@ fn describe_chain(RequestScope { context, head, .. }: &RequestScope) -> ApiResul
             max_lifetime_slots: MAX_LIFETIME_SLOTS,
         },
         next_epoch: read_epoch(&head.chain_state.state, epoch.epoch + 1)?,
-        is_devnet: context.services.is_devnet,
+        is_devnet: context.is_devnet,
     })
 }
 
@@ -76,7 +76,13 @@ pub async fn get_readiness(scope: RequestScope) -> ApiResult<Json<Readiness>> {
     scope.context.check_not_draining()?;
     scope.head.check_fresh()?;
     let first_height = scope.context.source.get_first_height()?;
-    if first_height > scope.context.services.history.get_required_height() {
+    if first_height
+        > scope
+            .context
+            .get_node_services()?
+            .history
+            .get_required_height()
+    {
         let message = format!(
             "this node keeps every block, and is still fetching those below first_height {first_height}"
         );

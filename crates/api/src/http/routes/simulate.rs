@@ -31,6 +31,7 @@ use crate::limits::Flow;
 use crate::payload::Payload;
 use crate::queries::final_head::FinalHead;
 use crate::queries::receipts::{FinalEntry, ReceiptDecoder};
+use crate::services::Services;
 
 /// The CPU time of each attempt. All abandoned attempts together cost little more than the last.
 const ATTEMPT_LIMITS_US: [u64; 4] = [500, 4_000, 32_000, u64::MAX];
@@ -139,10 +140,10 @@ struct SimulationTime(u64);
 impl SimulationTime {
     /// Returns the time at which a leader would run a call now. The block time and the age of the
     /// head bound it, so that a clock that is far ahead matters little.
-    fn estimate(context: &Context, head: &FinalHead) -> Self {
+    fn estimate(services: &Services, head: &FinalHead) -> Self {
         let Freshness { slot, age_ms, .. } = head.get_freshness();
         let latest_us = slot * SLOT_DURATION_US + age_ms * 1_000 + MAX_FINALITY_DELAY_US;
-        Self(context.services.clocks.wall.now_us().min(latest_us))
+        Self(services.clocks.wall.now_us().min(latest_us))
     }
 }
 
@@ -194,19 +195,20 @@ pub async fn simulate_transaction(
             let request = parse_request(&body, is_signed)?;
             let head = job_context.source.get_head();
             freshness.record_head(&head)?;
-            let time = SimulationTime::estimate(&job_context, &head);
+            let time = SimulationTime::estimate(job_context.get_node_services()?, &head);
+            let replica = head.chain_state.get_replica()?;
             let authorizations = request.list_passkey_authorizations();
             let simulation = match request {
-                ParsedRequest::Signed(signed) => resolve_signed_request(&head.chain_state, &signed),
+                ParsedRequest::Signed(signed) => resolve_signed_request(replica, &signed),
                 ParsedRequest::Unsigned(request) => {
-                    resolve_unsigned_request(&job_context, &head.chain_state, *request, time)
+                    resolve_unsigned_request(&job_context, replica, *request, time)
                 }
             }
             .and_then(|transaction| {
                 let limit_us = ATTEMPT_LIMITS_US[attempt];
                 run_simulation(
                     &job_context,
-                    &head.chain_state,
+                    replica,
                     transaction,
                     &authorizations,
                     time,
@@ -241,7 +243,8 @@ fn run_simulation(
     time: SimulationTime,
     limit_us: u64,
 ) -> ApiResult<Option<Simulation>> {
-    let (services, clock) = (&context.services, &context.services.clocks.cpu);
+    let services = context.get_node_services()?;
+    let clock = &services.clocks.cpu;
     let end_ns = (clock.thread_cpu_ns()).saturating_add(limit_us.saturating_mul(1_000));
     let was_cancelled = Cell::new(false);
     let is_cancelled = || {
@@ -282,7 +285,8 @@ fn run_simulation(
         is_panic: entry.is_panic,
     });
     Ok(Some(Simulation {
-        receipt: ReceiptDecoder::new(&context.source.abis, head).decode_receipt(entry),
+        receipt: ReceiptDecoder::new(&context.source.abis, &head.clone().into())
+            .decode_receipt(entry),
         suggested_max_cpu_us: simulation.suggested_max_cpu_us,
         warnings: warnings.collect(),
         logs: logs.collect(),

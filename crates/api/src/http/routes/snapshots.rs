@@ -62,7 +62,7 @@ async fn read_snapshot(scope: RequestScope, query: SnapshotQuery) -> ApiResult<R
         ..
     } = scope;
     drop(head);
-    let bytes = (context.services.read_snapshot)(query).await;
+    let bytes = (context.get_node_services()?.read_snapshot)(query).await;
     let bytes = bytes.map_err(|reason| ApiError::not_found(reason).into_retryable())?;
     Ok(Payload::new(OCTET_STREAM, bytes).into_response(&connection))
 }
@@ -121,8 +121,12 @@ pub async fn get_archived_part(
     responses((status = OK, body = inline(Binary), content_type = OCTET_STREAM))
 )]
 pub async fn get_lineage(scope: RequestScope) -> ApiResult<Response> {
-    let signed = (scope.context.services.history.get_signed_lineage())
-        .ok_or_else(|| ApiError::not_found("the chain has not been resumed"))?;
+    let signed = (scope
+        .context
+        .get_node_services()?
+        .history
+        .get_signed_lineage())
+    .ok_or_else(|| ApiError::not_found("the chain has not been resumed"))?;
     Ok(Payload::new(OCTET_STREAM, encode(&signed).into()).into_response(&scope.connection))
 }
 
@@ -132,7 +136,7 @@ async fn read_archive(
 ) -> ApiResult<Response> {
     scope.check_admin_access()?;
     let read = |scope: &RequestScope| {
-        let history = &scope.context.services.history;
+        let history = &scope.context.get_node_services()?.history;
         let archive = history
             .get_archive()
             .ok_or_else(|| ApiError::not_found("this node has no archive"))?;

@@ -165,7 +165,8 @@ impl<'a> ResultSet<'a> {
         error: &ApiError,
     ) {
         let state = &self.caller.context.source.get_head().chain_state;
-        let is_final = |id| certified_ids.contains(id) || state.history.contains(id);
+        let is_final =
+            |id| certified_ids.contains(id) || self.caller.context.source.is_final(state, id);
         for (id, indexes) in self.undecided.iter().filter(|(id, _)| is_final(*id)) {
             for index in indexes {
                 self.results[*index] = TransactionResult {
@@ -358,7 +359,7 @@ pub async fn get_transaction(
     scope.head.check_caught_up()?;
     let (caller, deadline) = (scope.into_caller(), options.compute_deadline()?);
     // A transaction reaches the head before it leaves the mempool, so this order cannot miss it.
-    let status = match caller.context.services.mempool.contains(&id) {
+    let status = match caller.context.get_node_services()?.mempool.contains(&id) {
         true => TransactionStatus::Pending,
         false => TransactionStatus::Unknown,
     };

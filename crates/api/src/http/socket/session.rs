@@ -461,7 +461,7 @@ impl Session {
         });
         let positions = positions.chain(self.rows.report_positions(freshness.incarnation));
         let status = SocketStatus {
-            chain_id: context.services.chain.id(),
+            chain_id: context.chain_id,
             protocol_version: head.chain_state.epoch.protocol_version,
             incarnation: freshness.incarnation,
             height: freshness.height,
