@@ -1,0 +1,6 @@
+# Early votes and gateways on 21 eight-core producers in four regions
+
+**Question.** Does a vote before the end of the replay hold 40,000 a second at a p99 of 1 s, and at 2 s while a region is lost? Was the late code of
+[the previous runs](four-regions.md) worse than the early one? Where does a producer's processor time go on those machines?
+One machine cannot answer this: the producers need about 70 busy cores, and the simulation has no signature checks, threads or congestion control.
+The smallest network that has the target's quorum is the target's own.
