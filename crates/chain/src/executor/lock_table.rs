@@ -105,7 +105,7 @@ pub(super) fn visit_predictions(
     });
     for _ in 1..(part_count / PARTS_PER_HELPER).min(chain.execution_thread_count) {
         let table = table.clone();
-        chain.workers.spawn_optional(move || table.run_helper());
+        chain.workers.spawn_urgent(move || table.run_helper());
     }
     for (index, part) in table.parts.iter().enumerate() {
         table.claim_part();

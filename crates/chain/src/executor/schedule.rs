@@ -246,7 +246,7 @@ impl<B: Batch> Schedule<B> {
         {
             self.workers.idle_count.fetch_add(1, SeqCst);
             let schedule = Arc::clone(self);
-            (self.block.chain.workers).spawn_optional(move || schedule.run_worker());
+            (self.block.chain.workers).spawn_urgent(move || schedule.run_worker());
         }
     }
 

@@ -134,7 +134,7 @@ impl Scheduler {
         if batch.queue == Queue::Proven && state.count_lane(Lane::Light) >= MIN_LOOKAHEAD_COUNT {
             state.request = Some(*room);
             let state = self.state.clone();
-            (self.workers).spawn_optional(move || state.lock().select_ahead());
+            (self.workers).spawn_urgent(move || state.lock().select_ahead());
         }
         Some(batch)
     }

@@ -1,0 +1,225 @@
+//! The tasks that wait for a thread of the pool, and the threads that wait for a task.
+//!
+//! An idle thread polls briefly and then sleeps. It never yields the processor, because it would count
+//! as available for a whole time slice. The thread that slept last is woken first.
+
+use std::collections::VecDeque;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::Thread;
+
+use super::fork::Fork;
+use crate::{CpuClock, SystemClock};
+
+/// About the time that waking a thread takes on a virtual machine.
+const POLL_NS: u64 = 50_000;
+/// Further idle threads sleep at once.
+const MAX_POLLING_COUNT: usize = 2;
+
+pub(super) type Closure = Box<dyn FnOnce() + Send>;
+
+enum Task {
+    Closure(Closure),
+    Fork(Arc<Fork>),
+}
+
+#[derive(Default)]
+struct State {
+    urgent: VecDeque<Closure>,
+    /// They can be long, so a thread that waits for a fork starts none.
+    jobs: VecDeque<Closure>,
+    forks: VecDeque<Arc<Fork>>,
+    /// The idle threads that poll or have been woken. Each will take a task if there is one.
+    searching_count: usize,
+    idle_sleepers: Vec<Thread>,
+    /// The threads that sleep until their forks have finished.
+    waiting_sleepers: Vec<Thread>,
+    is_closed: bool,
+}
+
+impl State {
+    fn count_tasks(&self) -> usize {
+        self.urgent.len() + self.jobs.len() + self.forks.len()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Queues {
+    state: Mutex<State>,
+    /// Copies of the lengths, for polling without the lock.
+    urgent_count: AtomicUsize,
+    job_count: AtomicUsize,
+    fork_count: AtomicUsize,
+}
+
+impl Queues {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no task runs under the lock")
+    }
+
+    fn publish_counts(&self, state: &State) {
+        self.urgent_count.store(state.urgent.len(), Relaxed);
+        self.job_count.store(state.jobs.len(), Relaxed);
+        self.fork_count.store(state.forks.len(), Relaxed);
+    }
+
+    pub fn push_urgent(&self, closure: Closure) {
+        self.push_task(false, |state| state.urgent.push_back(closure));
+    }
+
+    pub fn push_job(&self, closure: Closure) {
+        self.push_task(true, |state| state.jobs.push_back(closure));
+    }
+
+    pub fn push_fork(&self, fork: Arc<Fork>) {
+        self.push_task(false, |state| state.forks.push_back(fork));
+    }
+
+    fn push_task(&self, is_job: bool, push: impl FnOnce(&mut State)) {
+        let mut state = self.lock_state();
+        push(&mut state);
+        self.publish_counts(&state);
+        if state.count_tasks() <= state.searching_count {
+            return;
+        }
+        let mut sleeper = state.idle_sleepers.pop();
+        state.searching_count += usize::from(sleeper.is_some());
+        if sleeper.is_none() && !is_job {
+            sleeper = state.waiting_sleepers.pop();
+        }
+        drop(state);
+        sleeper.iter().for_each(Thread::unpark);
+    }
+
+    /// Removes the copies of `fork` that no thread has taken, and returns their number.
+    pub fn remove_fork(&self, fork: &Arc<Fork>) -> usize {
+        let mut state = self.lock_state();
+        let previous_count = state.forks.len();
+        state.forks.retain(|other| !Arc::ptr_eq(other, fork));
+        self.publish_counts(&state);
+        previous_count - state.forks.len()
+    }
+
+    /// Ends each thread once no task is left.
+    pub fn close(&self) {
+        let mut state = self.lock_state();
+        state.is_closed = true;
+        state.idle_sleepers.iter().for_each(Thread::unpark);
+    }
+
+    /// Runs the first task outside the lock, or else returns the lock.
+    fn run_next_task<'a>(
+        &'a self,
+        mut state: MutexGuard<'a, State>,
+        takes_jobs: bool,
+    ) -> Option<MutexGuard<'a, State>> {
+        let task = (state.urgent.pop_front())
+            .or_else(|| state.jobs.pop_front_if(|_| takes_jobs))
+            .map(Task::Closure)
+            .or_else(|| state.forks.pop_front().map(Task::Fork));
+        let Some(task) = task else {
+            return Some(state);
+        };
+        self.publish_counts(&state);
+        drop(state);
+        match task {
+            Task::Closure(closure) => run_closure(closure),
+            Task::Fork(fork) => fork.run_copy(),
+        }
+        None
+    }
+
+    /// Interrupts the calling thread's task for the urgent ones that no idle thread will take.
+    pub fn run_urgent_tasks(&self) {
+        while self.urgent_count.load(Relaxed) > 0 {
+            let state = self.lock_state();
+            if state.urgent.len() <= state.searching_count {
+                return;
+            }
+            self.run_next_task(state, false);
+        }
+    }
+
+    fn has_short_task(&self) -> bool {
+        self.urgent_count.load(Relaxed) + self.fork_count.load(Relaxed) > 0
+    }
+
+    /// The body of a thread of the pool.
+    pub fn run_worker(&self) {
+        let (thread, mut has_polled) = (std::thread::current(), false);
+        let mut state = self.lock_state();
+        loop {
+            let Some(idle_state) = self.run_next_task(state, true) else {
+                (state, has_polled) = (self.lock_state(), false);
+                continue;
+            };
+            state = idle_state;
+            if state.is_closed {
+                return;
+            }
+            if !has_polled && state.searching_count < MAX_POLLING_COUNT {
+                state.searching_count += 1;
+                drop(state);
+                has_polled =
+                    !poll_briefly(|| self.has_short_task() || self.job_count.load(Relaxed) > 0);
+                state = self.lock_state();
+                state.searching_count -= 1;
+                continue;
+            }
+            state.idle_sleepers.push(thread.clone());
+            state = self.sleep(state);
+            if !remove_thread(&mut state.idle_sleepers, &thread) {
+                state.searching_count -= 1;
+            }
+        }
+    }
+
+    /// Runs urgent tasks and forks until `fork`, which the calling thread owns, has finished.
+    pub fn help_until_finished(&self, fork: &Fork) {
+        loop {
+            let has_event = poll_briefly(|| fork.is_finished() || self.has_short_task());
+            if fork.is_finished() {
+                return;
+            }
+            if let Some(mut state) = self.run_next_task(self.lock_state(), false)
+                && !has_event
+            {
+                let thread = std::thread::current();
+                state.waiting_sleepers.push(thread.clone());
+                remove_thread(&mut self.sleep(state).waiting_sleepers, &thread);
+            }
+        }
+    }
+
+    fn sleep(&self, state: MutexGuard<'_, State>) -> MutexGuard<'_, State> {
+        drop(state);
+        std::thread::park();
+        self.lock_state()
+    }
+}
+
+/// Nobody would learn of a panic in `closure`, so that aborts the process.
+fn run_closure(closure: Closure) {
+    if std::panic::catch_unwind(std::panic::AssertUnwindSafe(closure)).is_err() {
+        std::process::abort();
+    }
+}
+
+/// Returns whether `threads` had `thread`.
+fn remove_thread(threads: &mut Vec<Thread>, thread: &Thread) -> bool {
+    let index = threads.iter().position(|other| other.id() == thread.id());
+    index.map(|index| threads.remove(index)).is_some()
+}
+
+/// Returns whether `condition` became true within [`POLL_NS`].
+pub(super) fn poll_briefly(condition: impl Fn() -> bool) -> bool {
+    let end_ns = SystemClock.monotonic_ns() + POLL_NS;
+    while !condition() {
+        if SystemClock.monotonic_ns() > end_ns {
+            return false;
+        }
+        std::hint::spin_loop();
+    }
+    true
+}
