@@ -12,6 +12,9 @@ use crate::wire::{Round, StreamPosition};
 
 /// About 8 ms of ordinary calls.
 const STEP_ENTRIES_PER_WORKER: usize = 512;
+/// While entries wait, a node hashes only after this many for each thread of its pool. Each root ends a
+/// batch, and hashes the paths near the top of the tree again.
+const ROOT_ENTRIES_PER_THREAD: usize = 1_024;
 
 pub(super) enum ReplayResult {
     Valid(ChainState),
@@ -25,7 +28,11 @@ pub(super) enum ReplayResult {
 struct StreamReplay {
     position: StreamPosition,
     entry_count: usize,
-    /// The chunks that have not been replayed.
+    /// The replayed entries since the latest root was started.
+    unhashed_count: usize,
+    /// Whether the leader has started a root since then.
+    is_root_due: bool,
+    /// The chunks that have not been replayed. An empty one marks where the leader started a root.
     backlog: VecDeque<VerifiedEntries>,
     replayer: Option<BlockReplayer>,
 }
@@ -37,7 +44,7 @@ impl StreamReplay {
         let mut entry_count = 0;
         let chunks = self.backlog.iter().take_while(|chunk| {
             entry_count += chunk.len();
-            !chunk.is_empty() && entry_count <= (thread_count - 1) * STEP_ENTRIES_PER_WORKER
+            entry_count <= (thread_count - 1) * STEP_ENTRIES_PER_WORKER
         });
         chunks.count().max(1)
     }
@@ -54,20 +61,23 @@ impl StreamReplay {
             Some(replayer) => replayer,
             None => BlockReplayer::new(chain, parent, self.position.context)?,
         };
-        let chunks = Vec::from_iter(self.backlog.drain(..chunk_count));
-        let is_parallel = chain.get_execution_thread_count() > 1;
-        for chunks in
-            chunks.chunk_by(|left, right| is_parallel && !left.is_empty() && !right.is_empty())
-        {
+        let mut chunks = Vec::from_iter(self.backlog.drain(..chunk_count));
+        chunks.retain(|chunk| !chunk.is_empty());
+        self.is_root_due |= chunks.len() < chunk_count;
+        if !chunks.is_empty() {
             let count = chunks.iter().map(|chunk| chunk.len()).sum();
             emit_event(NodeEvent::TransactionsExecuted { count });
-            if count == 0 {
-                replayer.start_root()?;
-            } else if let Some(advanced) = replayer.replay_until(chunks, is_cancelled)? {
-                replayer = advanced;
-            } else {
-                return Ok(None);
+            self.unhashed_count += count;
+            match replayer.replay_until(&chunks, is_cancelled)? {
+                Some(advanced) => replayer = advanced,
+                None => return Ok(None),
             }
+        }
+        let max_unhashed_count = ROOT_ENTRIES_PER_THREAD * chain.get_workers().thread_count();
+        let is_idle = self.backlog.iter().all(|chunk| chunk.is_empty());
+        if self.is_root_due && (is_idle || self.unhashed_count >= max_unhashed_count) {
+            (self.is_root_due, self.unhashed_count) = (false, 0);
+            replayer.start_root()?;
         }
         Ok(Some(replayer))
     }
@@ -99,6 +109,8 @@ impl Replays {
         let stream = self.open.entry(position.round()).or_insert(StreamReplay {
             position,
             entry_count: 0,
+            unhashed_count: 0,
+            is_root_due: false,
             backlog: VecDeque::new(),
             replayer: None,
         });
@@ -153,6 +165,30 @@ impl Replays {
             Err(BlockError::Invalid(error)) => Ok(ReplayResult::Invalid(error)),
             Err(BlockError::Fault(fault)) => Err(fault),
         }
+    }
+
+    /// Replays one step of the sealed stream of `block_id`, unless that would be its last. Returns
+    /// whether it did. A stream that fails or is cancelled is dropped.
+    #[expect(dead_code, reason = "the ledger still replays a sealed block at once")]
+    pub fn replay_sealed_step(
+        &mut self,
+        block_id: &Hash,
+        parent: &ChainState,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<bool, LocalFault> {
+        let Some(stream) = self.sealed.get_mut(block_id) else {
+            return Ok(false);
+        };
+        let chunk_count = stream.count_next_chunks(self.chain.get_execution_thread_count());
+        if chunk_count >= stream.backlog.len() {
+            return Ok(false);
+        }
+        match stream.replay_chunks(&self.chain, parent, chunk_count, is_cancelled) {
+            Ok(Some(replayer)) => stream.replayer = Some(replayer),
+            Ok(None) | Err(BlockError::Invalid(_)) => drop(self.sealed.remove(block_id)),
+            Err(BlockError::Fault(fault)) => return Err(fault),
+        }
+        Ok(true)
     }
 
     /// Returns the earliest open stream that has a chunk to replay, with its parent's state.
@@ -245,12 +281,12 @@ mod tests {
     }
 
     #[test]
-    fn several_threads_replay_waiting_chunks_together_up_to_a_root() {
+    fn several_threads_replay_waiting_chunks_together_across_roots() {
         let chain = TestChain::default();
         let transactions = Vec::from_iter((0..12).map(|_| chain.sign_roll("player0")));
         let (block, _) = chain.build_block(&transactions);
         let round = Round::of_header(&block.header);
-        for (thread_count, expected) in [(1, vec![2, 3, 6]), (4, vec![6, 6])] {
+        for (thread_count, expected) in [(1, vec![2, 3, 6]), (4, vec![12])] {
             let mut replays =
                 Replays::new(chain.chain.clone().with_execution_threads(thread_count));
             for indexes in [0..2, 2..3, 3..6, 6..6, 6..7, 7..10, 10..10, 10..12] {
