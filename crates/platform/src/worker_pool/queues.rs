@@ -14,8 +14,9 @@ use crate::{CpuClock, SystemClock};
 
 /// About the time that waking a thread takes on a virtual machine.
 const POLL_NS: u64 = 50_000;
-/// Further idle threads sleep at once.
-const MAX_POLLING_COUNT: usize = 2;
+/// Further idle threads sleep at once, and a caller wakes no more than this. Those wake the others,
+/// because each wake-up costs a system call, and can preempt the thread that makes it.
+const MAX_SEARCHING_COUNT: usize = 2;
 
 pub(super) type Closure = Box<dyn FnOnce() + Send>;
 
@@ -80,7 +81,7 @@ impl Queues {
         let mut state = self.lock_state();
         push(&mut state);
         self.publish_counts(&state);
-        if state.count_tasks() <= state.searching_count {
+        if state.searching_count >= state.count_tasks().min(MAX_SEARCHING_COUNT) {
             return;
         }
         let mut sleeper = state.idle_sleepers.pop();
@@ -108,7 +109,7 @@ impl Queues {
         state.idle_sleepers.iter().for_each(Thread::unpark);
     }
 
-    /// Runs the first task outside the lock, or else returns the lock.
+    /// Wakes threads for the other tasks and runs the first outside the lock, or else returns the lock.
     fn run_next_task<'a>(
         &'a self,
         mut state: MutexGuard<'a, State>,
@@ -122,7 +123,15 @@ impl Queues {
             return Some(state);
         };
         self.publish_counts(&state);
+        let missing_count = state.count_tasks().saturating_sub(state.searching_count);
+        let first_index = state.idle_sleepers.len().saturating_sub(missing_count);
+        let mut sleepers = Vec::from_iter(state.idle_sleepers.drain(first_index..));
+        state.searching_count += sleepers.len();
+        if sleepers.len() < missing_count && !(state.urgent.is_empty() && state.forks.is_empty()) {
+            sleepers.extend(state.waiting_sleepers.pop());
+        }
         drop(state);
+        sleepers.iter().for_each(Thread::unpark);
         match task {
             Task::Closure(closure) => run_closure(closure),
             Task::Fork(fork) => fork.run_copy(),
@@ -158,7 +167,7 @@ impl Queues {
             if state.is_closed {
                 return;
             }
-            if !has_polled && state.searching_count < MAX_POLLING_COUNT {
+            if !has_polled && state.searching_count < MAX_SEARCHING_COUNT {
                 state.searching_count += 1;
                 drop(state);
                 has_polled =

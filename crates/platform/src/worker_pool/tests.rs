@@ -26,7 +26,11 @@ fn concurrent_callers_get_the_results_of_nested_forks_and_jobs() {
             assert_eq!(job.wait(), index);
         }
     };
-    std::thread::scope(|scope| drop([(); 4].map(|()| scope.spawn(check_results))));
+    std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(check_results);
+        }
+    });
 }
 
 #[test]
@@ -66,7 +70,10 @@ fn urgent_task_interrupts_threads_that_are_all_busy() {
 fn map_finishes_while_every_thread_of_the_pool_is_blocked() {
     let (pool, barrier) = (WorkerPool::new(2).unwrap(), Arc::new(Barrier::new(3)));
     for barrier in [barrier.clone(), barrier.clone()] {
-        pool.spawn_optional(move || drop([barrier.wait(), barrier.wait()]));
+        pool.spawn_optional(move || {
+            barrier.wait();
+            barrier.wait();
+        });
     }
     barrier.wait();
     assert_eq!(pool.map(1..4, |value| value * 2), [2, 4, 6]);
