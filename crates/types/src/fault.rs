@@ -18,6 +18,9 @@ pub enum LocalFault {
         /// The first height after them.
         next_height: u64,
     },
+    /// A gateway has no proof for a read.
+    #[error("gateway: {0}")]
+    Upstream(String),
     /// The contract engine could not compile code or allocate memory.
     #[error("contract engine failure: {0}")]
     Engine(String),

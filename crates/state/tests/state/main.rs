@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod model;
+mod multiproofs;
 mod proofs;
 mod roots;
 mod subtrees;
