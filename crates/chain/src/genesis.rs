@@ -103,7 +103,8 @@ impl Chain {
             seed_proof,
             seeds_hash: BlockHeader::extend_seeds_hash(&Hash::ZERO, &seed_proof.seed()),
             fuel_bucket: genesis.parameters.get_bucket_capacity(),
-            commitments: BodyCommitments::of_entries(&[]),
+            // An empty body has the same commitments under all rules.
+            commitments: BodyCommitments::of_entries(Rules::LATEST, &[]),
             state_root,
         };
         Block::new(SignedHeader::new(header, Signature::ZERO), Vec::new())

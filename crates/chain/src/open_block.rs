@@ -219,7 +219,7 @@ impl OpenBlock {
                 incarnation.number,
             )?,
             ids: IndexSet::with_capacity_and_hasher(expected_entry_count, RandomState::new()),
-            hasher: BodyHasher::default(),
+            hasher: BodyHasher::new(rules),
             base_state,
             fold_job: None,
             folded_length: 0,

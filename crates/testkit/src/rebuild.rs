@@ -10,8 +10,8 @@ use meterchain_crypto::ProducerKeys;
 use meterchain_metering::{Checkpoint, CheckpointKind, InputSource, MeterValue};
 use meterchain_platform::WorkerPool;
 use meterchain_types::{
-    Block, BlockEntry, BlockHeader, BodyCommitments, ErrorCode, Input, Receipt, SignedHeader,
-    get_block_time_us,
+    Block, BlockEntry, BlockHeader, BodyCommitments, ErrorCode, Input, Receipt, Rules,
+    SignedHeader, get_block_time_us,
 };
 use meterchain_vm::Engine;
 
@@ -144,7 +144,8 @@ pub fn sign_block(
     entries: Vec<BlockEntry>,
     keys: &ProducerKeys,
 ) -> Block {
-    header.commitments = BodyCommitments::of_entries(&entries);
+    let rules = header.get_rules().unwrap_or(Rules::LATEST);
+    header.commitments = BodyCommitments::of_entries(rules, &entries);
     let signature = keys
         .signing_key()
         .sign(&header.compute_signing_message(&chain.id()));

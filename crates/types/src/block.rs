@@ -233,6 +233,8 @@ impl Block {
 
     /// Returns whether the entries are the ones that the header commits to.
     pub fn has_matching_body(&self) -> bool {
-        BodyCommitments::of_entries(&self.entries) == self.header.commitments
+        // A version that this build lacks stops the node elsewhere, with a better message.
+        let rules = self.header.get_rules().unwrap_or(Rules::LATEST);
+        BodyCommitments::of_entries(rules, &self.entries) == self.header.commitments
     }
 }

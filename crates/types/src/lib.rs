@@ -31,6 +31,7 @@ mod keys;
 mod name;
 mod player_key;
 mod receipt;
+mod receipt_tree;
 mod refusal;
 mod rules;
 mod scheduled_call;
@@ -75,6 +76,7 @@ pub use player_key::{
     PlayerKeyId,
 };
 pub use receipt::{ErrorCode, Event, FailedCall, Input, LeadingResult, Outcome, Receipt};
+pub use receipt_tree::{ReceiptProof, ReceiptTree};
 pub use refusal::Refusal;
 pub use rules::*;
 pub use scheduled_call::{

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meterchain_crypto::{ProducerKeys, create_certificate, derive_devnet_key, sign_transaction};
 use meterchain_types::{
     Block, BlockEntry, BlockHeader, BodyCommitments, EpochConfig, FinalBlock, Hash, Incarnation,
-    MAX_BLOCK_BYTES, Name, PROTOCOL_VERSION, Parameters, Producer, Receipt, SeedProof,
+    MAX_BLOCK_BYTES, Name, PROTOCOL_VERSION, Parameters, Producer, Receipt, Rules, SeedProof,
     SignedHeader, SignedTransaction, Transaction, Version,
 };
 
@@ -108,7 +108,10 @@ impl TestChain {
             seed_proof: SeedProof([0; 96]),
             seeds_hash: CHAIN_ID,
             fuel_bucket: 2,
-            commitments: BodyCommitments::of_entries(&entries),
+            commitments: BodyCommitments::of_entries(
+                Rules::find(self.header_version.0).unwrap_or(Rules::LATEST),
+                &entries,
+            ),
             state_root: CHAIN_ID,
         };
         let message = header.compute_signing_message(&CHAIN_ID);

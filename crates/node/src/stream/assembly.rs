@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meterchain_transport::{decompress_bytes, is_compressed};
-use meterchain_types::{Block, BlockEntry, BodyHasher, Hash, SignedHeader, decode};
+use meterchain_types::{Block, BlockEntry, BodyHasher, Hash, Rules, SignedHeader, decode};
 
 use super::StreamEvent;
 use super::fragments::Fragments;
@@ -51,8 +51,8 @@ impl Assembly {
 
     /// Hashes each chunk on arrival, so that [`Self::get_verified_block`] has no work left when the
     /// certificate arrives.
-    pub fn with_verification(mut self) -> Self {
-        self.hasher = Some(BodyHasher::default());
+    pub fn with_verification(mut self, rules: &Rules) -> Self {
+        self.hasher = Some(BodyHasher::new(rules));
         self
     }
 
@@ -223,7 +223,7 @@ mod tests {
         let mut forged = block.clone();
         Arc::make_mut(&mut forged.entries)[1].receipt.cpu_us += 1;
         for (streamed, expected) in [(&block, Some(&block)), (&forged, None)] {
-            let mut assembly = create_sealed_assembly(&block).with_verification();
+            let mut assembly = create_sealed_assembly(&block).with_verification(Rules::LATEST);
             for index in 0..3 {
                 assert_eq!(assembly.get_verified_block(), None);
                 deliver_chunk(&mut assembly, create_chunk(streamed, index));

@@ -431,9 +431,10 @@ impl StreamReceiver {
                 let own_key = (self.mesh.as_ref()).map(|mesh| mesh.keys.signing_key().public_key());
                 let mut producers = progress.epoch.producers.iter();
                 // Only a follower passes a block on before it has replayed it.
-                match producers.any(|producer| Some(producer.public_key) == own_key) {
-                    true => assembly,
-                    false => assembly.with_verification(),
+                let is_producer = producers.any(|producer| Some(producer.public_key) == own_key);
+                match progress.epoch.get_rules() {
+                    Ok(rules) if !is_producer => assembly.with_verification(rules),
+                    _ => assembly,
                 }
             })
         })

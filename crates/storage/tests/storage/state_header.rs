@@ -1,6 +1,8 @@
 //! Headers for states that belong to no chain.
 
-use meterchain_types::{BlockHeader, BodyCommitments, Hash, SeedProof, Signature, SignedHeader};
+use meterchain_types::{
+    BlockHeader, BodyCommitments, Hash, Rules, SeedProof, Signature, SignedHeader,
+};
 
 pub fn create_header(height: u64, state_root: Hash) -> SignedHeader {
     let header = BlockHeader {
@@ -17,7 +19,7 @@ pub fn create_header(height: u64, state_root: Hash) -> SignedHeader {
         seed_proof: SeedProof::ZERO,
         seeds_hash: Hash::ZERO,
         fuel_bucket: 0,
-        commitments: BodyCommitments::of_entries(&[]),
+        commitments: BodyCommitments::of_entries(Rules::V1, &[]),
         state_root,
     };
     SignedHeader::new(header, Signature::ZERO)

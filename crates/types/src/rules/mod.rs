@@ -33,6 +33,8 @@ pub struct Rules {
     pub has_ordered_times: bool,
     /// The tree behind the state root.
     pub commitment: Commitment,
+    /// Whether `receipts_hash` is the root of a [`ReceiptTree`](crate::ReceiptTree).
+    pub has_receipt_tree: bool,
     /// The prices and limits of bytes, cold keys, compilation and rejections, if there are any.
     pub resources: Option<ResourceRules>,
     /// Whether a transaction may name a sponsor or an ABI fingerprint.
@@ -99,6 +101,7 @@ impl Rules {
         has_substitutes: false,
         has_ordered_times: false,
         commitment: Commitment::Hashed,
+        has_receipt_tree: false,
         resources: None,
         has_transaction_options: false,
         has_idempotency_keys: false,
@@ -135,6 +138,7 @@ impl Rules {
         has_substitutes: false,
         has_ordered_times: false,
         commitment: Commitment::Ordered,
+        has_receipt_tree: false,
         resources: Some(ResourceRules::V2),
         has_transaction_options: true,
         has_idempotency_keys: false,
@@ -203,6 +207,7 @@ impl Rules {
         has_substitutes: true,
         has_slot_in_resumed_seed: false,
         has_ordered_times: true,
+        has_receipt_tree: true,
         has_idempotency_keys: true,
         has_change_slots: true,
         charges_paths_to_leaves: false,

@@ -412,12 +412,29 @@ def read_account_key(reader: Reader) -> AccountKey:
     return AccountKey(public_key, session)
 
 
+def hash_receipt_tree(leaves: list[bytes]) -> bytes:
+    """Returns the Merkle tree hash of RFC 6962 over the nonempty list `leaves`."""
+    if len(leaves) == 1:
+        return hashlib.sha256(b"\x00" + leaves[0]).digest()
+    split = 1 << ((len(leaves) - 1).bit_length() - 1)
+    children = hash_receipt_tree(leaves[:split]) + hash_receipt_tree(leaves[split:])
+    return hashlib.sha256(b"\x01" + children).digest()
+
+
+def hash_receipts(protocol_version: int, receipts: list[tuple[bytes, bytes]]) -> bytes:
+    """Returns the `receipts_hash` of pairs of a transaction id and an encoded receipt."""
+    if protocol_version < 5 or not receipts:
+        return hashlib.sha256(b"".join(receipt for _, receipt in receipts)).digest()
+    top = hash_receipt_tree([transaction_id + receipt for transaction_id, receipt in receipts])
+    return hashlib.sha256(b"\x02" + len(receipts).to_bytes(4, "little") + top).digest()
+
+
 def decode_final_block(data: bytes) -> Block:
     reader = Reader(data)
     header = read_header(reader)
     reader.read_fixed(64)  # the leader's signature
-    ids_hash, transactions_hash, receipts_hash = (hashlib.sha256() for _ in range(3))
-    entries = []
+    ids_hash, transactions_hash = hashlib.sha256(), hashlib.sha256()
+    entries, receipts = [], []
     for _ in reader.read_count():
         start = reader.offset
         transaction = read_signed_transaction(reader)
@@ -425,11 +442,12 @@ def decode_final_block(data: bytes) -> Block:
         transactions_hash.update(reader.get_bytes_since(start))
         start = reader.offset
         entries.append((transaction, read_receipt(reader)))
-        receipts_hash.update(reader.get_bytes_since(start))
+        receipts.append((bytes.fromhex(transaction.id), reader.get_bytes_since(start)))
     certificate = read_certificate(reader) if reader.read_integer(1) else None
     if reader.offset != len(data):
         raise FormatError(f"block {header.height} has {len(data) - reader.offset} trailing bytes")
-    body_hashes = ids_hash.digest() + transactions_hash.digest() + receipts_hash.digest()
+    receipts_hash = hash_receipts(header.protocol_version, receipts)
+    body_hashes = ids_hash.digest() + transactions_hash.digest() + receipts_hash
     return Block(header, entries, body_hashes, certificate)
 
 

@@ -69,7 +69,7 @@ pub fn create_block(parent: Option<&FinalBlock>, entries: Vec<BlockEntry>) -> Fi
             &seed_proof.seed(),
         ),
         fuel_bucket: 0,
-        commitments: BodyCommitments::of_entries(&entries),
+        commitments: BodyCommitments::of_entries(Rules::LATEST, &entries),
         state_root: Hash::ZERO,
     };
     let block = Block::new(SignedHeader::new(header, Signature::ZERO), entries);
