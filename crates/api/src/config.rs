@@ -20,6 +20,9 @@ pub struct ApiConfig {
     pub admin_address: Option<SocketAddr>,
     /// Serves metrics and snapshots on `api_address`, to anyone. By default only a devnet does.
     pub public_admin_routes: Option<bool>,
+    /// Serves `/v1/blocks/{height}/raw`, from which anyone can replay the chain, on `api_address`.
+    /// The default is the value of `public_admin_routes`.
+    pub public_raw_blocks: Option<bool>,
     /// A PEM certificate chain. With it, `api_address` accepts only TLS.
     pub tls_certificate_file: Option<PathBuf>,
     /// The PEM private key of that certificate.
@@ -32,12 +35,12 @@ pub struct ApiConfig {
     pub max_request_bytes: usize,
     /// The memory of all requests in progress and of all responses that have not been sent.
     pub max_buffered_bytes: u32,
-    /// The number of open connections. Up to 4,096 of the open-file limit stay free.
+    /// The number of open connections, of which WebSockets take at most 15 in 16. Up to 4,096 of the open-file limit stay free.
     pub max_connections: u32,
     /// The number of open connections of one client; 0 means no limit.
     pub max_connections_per_client: u32,
     /// Requests per second of one client, where each transaction in a batch counts as a request;
-    /// 0 means no limit.
+    /// 0 means no limit. The authenticated accounts of a client share as many in addition.
     pub max_rate_per_client: u32,
     /// Transactions per second that get an individual `mempool_full` or `pending_limit`. Beyond it,
     /// the connections that got one in the last second have whole requests refused as `overloaded`.
@@ -60,6 +63,7 @@ impl Default for ApiConfig {
         Self {
             admin_address: None,
             public_admin_routes: None,
+            public_raw_blocks: None,
             tls_certificate_file: None,
             tls_key_file: None,
             trusted_proxies: Vec::new(),

@@ -1,5 +1,7 @@
 //! The text messages of `GET /v1/socket`. `docs/reference/websocket.md` describes the protocol.
 
+use std::collections::BTreeMap;
+
 use meterchain_types::{Hash, Name, TransactionId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -44,6 +46,49 @@ pub enum ClientMessage {
         /// A final height that the client has seen elsewhere.
         height: u64,
     },
+    /// Makes the connection's limits count for an account. The reply is `authenticated`.
+    #[schema(title = "AuthenticateMessage")]
+    Authenticate {
+        /// The account.
+        #[schema(value_type = schema::Name)]
+        account: Name,
+        /// The base64 of one authorization, as in a transaction, by any valid key of the account.
+        authorization: String,
+    },
+    /// Requests a `response` of the HTTP API, within the limits of the connection's account.
+    #[schema(title = "RequestMessage")]
+    Request(SocketRequest),
+}
+
+/// Returns what a key signs to authenticate the socket that was sent `challenge`.
+pub fn compute_authentication_message(chain_id: &Hash, challenge: &Hash, account: Name) -> Hash {
+    Hash::of_value("meterchain/socket/v1", &(chain_id, challenge, account))
+}
+
+/// An HTTP request whose response is JSON.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SocketRequest {
+    /// Any number, which the response repeats.
+    pub request: u32,
+    /// The path and the query, such as `/v1/accounts/ann?proof=true`.
+    pub path: String,
+    /// The JSON text that makes it a POST.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub body: Option<String>,
+}
+
+/// The response to a `request`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SocketResponse {
+    /// The request's number.
+    pub request: u32,
+    /// The HTTP status.
+    pub status: u16,
+    /// The headers, by their lowercase names.
+    pub headers: BTreeMap<String, String>,
+    /// The JSON text.
+    pub body: String,
 }
 
 /// The number, range and filter of a subscription. A receipt must match every filter that is set.
@@ -135,6 +180,20 @@ pub enum ServerMessage {
         #[schema(nullable = false)]
         error: Option<ErrorBody>,
     },
+    /// The reply to `authenticate`. It is repeated with an `error` once the key is no longer valid.
+    #[schema(title = "AuthenticatedMessage")]
+    Authenticated {
+        /// The account.
+        #[schema(value_type = schema::Name)]
+        account: Name,
+        /// Why the connection is anonymous.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[schema(nullable = false)]
+        error: Option<ErrorBody>,
+    },
+    /// The reply to `request`.
+    #[schema(title = "ResponseMessage")]
+    Response(SocketResponse),
     /// The last message before the node closes the connection.
     #[schema(title = "ClosingMessage")]
     Closing {
@@ -149,6 +208,10 @@ pub struct SocketStatus {
     /// The id that signatures cover.
     #[schema(value_type = schema::Hash)]
     pub chain_id: Hash,
+    /// What `authenticate` answers. Only the first message has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = schema::Hash, required = false)]
+    pub challenge: Option<Hash>,
     /// The number of the latest recovery on the node's branch, or 0.
     #[serde(default)]
     pub incarnation: u32,

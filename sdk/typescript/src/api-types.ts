@@ -438,6 +438,27 @@ export interface components {
           height: number;
           /** @enum {string} */
           type: "set_min_height";
+        }
+      | {
+          /** @description The account. */
+          account: components["schemas"]["Name"];
+          /** @description The base64 of one authorization, as in a transaction, by any valid key of the account. */
+          authorization: string;
+          /** @enum {string} */
+          type: "authenticate";
+        }
+      | {
+          /** @description The JSON text that makes it a POST. */
+          body?: string | null;
+          /** @description The path and the query, such as `/v1/accounts/ann?proof=true`. */
+          path: string;
+          /**
+           * Format: int32
+           * @description Any number, which the response repeats.
+           */
+          request: number;
+          /** @enum {string} */
+          type: "request";
         };
     /** @description The response of `GET /v1/contracts/{name}`. */
     ContractInfo: {
@@ -1038,6 +1059,8 @@ export interface components {
           age_ms: number;
           /** @description The id that signatures cover. */
           chain_id: components["schemas"]["Hash"];
+          /** @description What `authenticate` answers. Only the first message has it. */
+          challenge?: components["schemas"]["Hash"];
           /**
            * Format: uint64
            * @description The height of the latest block that the node has applied.
@@ -1162,6 +1185,34 @@ export interface components {
           type: "unsubscribed";
         }
       | {
+          /** @description The account. */
+          account: components["schemas"]["Name"];
+          /** @description Why the connection is anonymous. */
+          error?: components["schemas"]["ErrorBody"];
+          /** @enum {string} */
+          type: "authenticated";
+        }
+      | {
+          /** @description The JSON text. */
+          body: string;
+          /** @description The headers, by their lowercase names. */
+          headers: {
+            [key: string]: string;
+          };
+          /**
+           * Format: int32
+           * @description The request's number.
+           */
+          request: number;
+          /**
+           * Format: int32
+           * @description The HTTP status.
+           */
+          status: number;
+          /** @enum {string} */
+          type: "response";
+        }
+      | {
           /** @description The cause. If it is `retryable`, connect to another node. */
           error: components["schemas"]["ErrorBody"];
           /** @enum {string} */
@@ -1219,6 +1270,37 @@ export interface components {
       /** @description `unreachable`, `late_votes` or `failed_turns`. */
       reason: string;
     };
+    /** @description An HTTP request whose response is JSON. */
+    SocketRequest: {
+      /** @description The JSON text that makes it a POST. */
+      body?: string | null;
+      /** @description The path and the query, such as `/v1/accounts/ann?proof=true`. */
+      path: string;
+      /**
+       * Format: int32
+       * @description Any number, which the response repeats.
+       */
+      request: number;
+    };
+    /** @description The response to a `request`. */
+    SocketResponse: {
+      /** @description The JSON text. */
+      body: string;
+      /** @description The headers, by their lowercase names. */
+      headers: {
+        [key: string]: string;
+      };
+      /**
+       * Format: int32
+       * @description The request's number.
+       */
+      request: number;
+      /**
+       * Format: int32
+       * @description The HTTP status.
+       */
+      status: number;
+    };
     /** @description The node's chain and its progress. */
     SocketStatus: {
       /**
@@ -1228,6 +1310,8 @@ export interface components {
       age_ms: number;
       /** @description The id that signatures cover. */
       chain_id: components["schemas"]["Hash"];
+      /** @description What `authenticate` answers. Only the first message has it. */
+      challenge?: components["schemas"]["Hash"];
       /**
        * Format: uint64
        * @description The height of the latest block that the node has applied.

@@ -43,6 +43,16 @@ fn are_routes_public(context: &Context) -> bool {
 }
 
 impl RequestScope {
+    pub fn check_raw_block_access(&self) -> ApiResult<()> {
+        let is_public = self.context.config.public_raw_blocks;
+        if self.connection.is_admin || is_public.unwrap_or_else(|| are_routes_public(&self.context))
+        {
+            return Ok(());
+        }
+        let message = "raw blocks are served only on the node's api.admin_address, unless it sets api.public_raw_blocks";
+        Err(ApiError::new(StatusCode::FORBIDDEN, "admin_only", message))
+    }
+
     pub fn check_admin_access(&self) -> ApiResult<()> {
         if self.connection.is_admin || are_routes_public(&self.context) {
             return Ok(());

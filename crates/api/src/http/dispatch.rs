@@ -3,11 +3,10 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use axum::Router;
 use axum::body::{Body, HttpBody, to_bytes};
-use axum::http::{Method, Request};
+use axum::http::{Method, Request, header};
 use axum::response::{IntoResponse, Response};
-use hyper::body::Incoming;
+use axum::{BoxError, Router};
 use meterchain_models::{Freshness, SOCKET_PATH};
 use tower::ServiceExt;
 
@@ -15,7 +14,7 @@ use crate::caller::Caller;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::http::consistency::{Requirements, parse_requirements, wait_for_head, write_headers};
-use crate::http::request_body::{REQUEST_OVERHEAD_BYTES, RequestBody, discard_body};
+use crate::http::request_body::{ChunkSource, REQUEST_OVERHEAD_BYTES, RequestBody, discard_body};
 use crate::http::request_scope::{RequestScope, ResponseFreshness};
 use crate::http::routes::{TRANSACTIONS_PATH, answer_submission};
 use crate::limits::{Connection, Lease, Resource};
@@ -36,7 +35,10 @@ pub struct Dispatcher {
 }
 
 impl Dispatcher {
-    pub async fn dispatch_request(self: Arc<Self>, request: Request<Incoming>) -> Response {
+    pub async fn dispatch_request(
+        self: Arc<Self>,
+        request: Request<impl ChunkSource<Error: Into<BoxError>>>,
+    ) -> Response {
         let lease = self
             .connection
             .acquire_lease(Resource::Bytes, REQUEST_OVERHEAD_BYTES);
@@ -78,17 +80,20 @@ impl Dispatcher {
                 }
             }
         } else {
-            Box::pin(self.route_request(request, client, requirements, lease)).await
+            Box::pin(self.route_request(request.map(Body::new), client, requirements, lease)).await
         };
         let freshness = freshness.unwrap_or_else(|| self.context.source.get_head().get_freshness());
         write_headers(&self.context, freshness, response.headers_mut());
         response
     }
 
-    fn identify_client(&self, request: &Request<Incoming>) -> IpAddr {
+    fn identify_client(&self, request: &Request<impl ChunkSource>) -> IpAddr {
         let proxies = &self.context.config.trusted_proxies;
         if !self.connection.is_from_proxy {
             return self.peer;
+        }
+        if self.connection.is_socket() {
+            return self.connection.get_client();
         }
         let client = find_client_address(proxies, self.peer, request.headers());
         self.connection.set_client(client);
@@ -97,13 +102,19 @@ impl Dispatcher {
 
     fn check_request(
         &self,
-        request: &Request<Incoming>,
+        request: &Request<impl ChunkSource>,
         client: IpAddr,
     ) -> ApiResult<Requirements> {
-        (self.context.rates).charge_requests(client, &self.connection.request_window, 1)?;
+        let (path, charge) = (
+            request.uri().path(),
+            (self.context.rates).charge_requests(client, &self.connection.request_window, 1),
+        );
+        // A player whose address is over its rate needs a socket to authenticate.
+        if !(path == SOCKET_PATH && request.headers().contains_key(header::UPGRADE)) {
+            charge?;
+        }
         let mut requirements = parse_requirements(&self.context, request.headers())?;
         // A socket has a parameter of its own, because browsers cannot set its headers.
-        let path = request.uri().path();
         requirements.allows_stale |= !path.starts_with("/v1/") || path == SOCKET_PATH;
         // Commands identify a node, and learn that it is not ready, from these paths.
         let is_chain_data =
@@ -122,8 +133,8 @@ impl Dispatcher {
 
     /// Also returns the freshness of the head that the response was read from, if there is one.
     async fn route_request(
-        &self,
-        mut request: Request<Incoming>,
+        self: &Arc<Self>,
+        mut request: Request<Body>,
         client: IpAddr,
         requirements: ApiResult<Requirements>,
         mut lease: Lease,
@@ -137,12 +148,17 @@ impl Dispatcher {
             .map_or(0, |text| text.as_str().len());
         lease.add_amount(header_bytes + uri_bytes);
         let (response, freshness) =
-            match (self.create_scope(request.body(), client, requirements)).await {
+            match (self.create_scope(request.body().size_hint().upper(), client, requirements))
+                .await
+            {
                 Ok(scope) => {
                     // A transaction's status is read when its wait ends.
                     let is_wait = request.uri().path().starts_with(TRANSACTIONS_PATH);
                     let freshness = scope.freshness.clone();
                     request.extensions_mut().insert(scope);
+                    if request.uri().path() == SOCKET_PATH {
+                        request.extensions_mut().insert(self.clone());
+                    }
                     let Ok(response) = self.router.clone().oneshot(request).await;
                     (response, freshness.take_recorded().filter(|_| !is_wait))
                 }
@@ -156,13 +172,13 @@ impl Dispatcher {
 
     async fn create_scope(
         &self,
-        body: &Incoming,
+        max_body_bytes: Option<u64>,
         client: IpAddr,
         requirements: ApiResult<Requirements>,
     ) -> ApiResult<RequestScope> {
         let requirements = requirements?;
         let head = self
-            .get_required_head(body, requirements.min_height)
+            .get_required_head(max_body_bytes, requirements.min_height)
             .await?;
         let freshness = ResponseFreshness::new(requirements.allows_stale);
         freshness.record_head(&head)?;
@@ -178,7 +194,7 @@ impl Dispatcher {
 
     async fn get_required_head(
         &self,
-        body: &Incoming,
+        max_body_bytes: Option<u64>,
         min_height: u64,
     ) -> ApiResult<Arc<FinalHead>> {
         let head = self.context.source.get_head();
@@ -186,9 +202,7 @@ impl Dispatcher {
             return Ok(head);
         }
         drop(head);
-        let unread_bytes = body
-            .size_hint()
-            .upper()
+        let unread_bytes = max_body_bytes
             .unwrap_or(u64::MAX)
             .min(MAX_UNREAD_BYTES.into());
         let _lease = self

@@ -1,18 +1,21 @@
 //! One client connection and the resources that it holds.
 
+use std::hash::Hash;
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
+use meterchain_types::Name;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
-use super::ConnectionTable;
 use super::connection_table::EVICTION_INTERVAL;
 use super::rate_limiter::RequestWindow;
 use super::refusal_budget::LastRefusal;
+use super::socket_index::SocketAdmission;
+use super::{ConnectionTable, Flow};
 use crate::error::{ApiError, ApiResult};
 
 /// All connections to the admin address count as this client, which no peer can be. Operators
@@ -70,6 +73,8 @@ struct Usage {
     weighted_start_us: [u128; Resource::COUNT],
     last_activity_us: u64,
     is_socket: bool,
+    /// Whether it is a socket within the limit of sockets. Any other counts like an HTTP connection.
+    is_admitted_socket: bool,
 }
 
 impl Connection {
@@ -114,11 +119,47 @@ impl Connection {
         Ok(())
     }
 
-    /// Makes it a WebSocket, which is never idle, and which a proxy keeps for one client.
+    /// Makes it a WebSocket, which is never idle, and which a proxy keeps for one client. Beyond the
+    /// limit of sockets it may still have to win its admission by [`Self::set_account`].
     pub fn upgrade_to_socket(&self) -> ApiResult<()> {
         self.acquire_quota()?;
+        if self.request_admission(None) == SocketAdmission::Refused {
+            return Err(self.table.create_socket_limit_error());
+        }
         self.usage.lock().is_socket = true;
         Ok(())
+    }
+
+    /// Makes a socket's resources count for `account` at its address.
+    pub fn set_account(&self, account: Option<Name>) {
+        self.request_window.set_account(account);
+        self.request_admission(account);
+    }
+
+    fn request_admission(&self, account: Option<Name>) -> SocketAdmission {
+        let admission = self.table.admit_socket(self, account);
+        self.usage.lock().is_admitted_socket = matches!(
+            admission,
+            SocketAdmission::Admitted | SocketAdmission::Replaces(_)
+        );
+        admission
+    }
+
+    pub fn is_admitted_socket(&self) -> bool {
+        self.usage.lock().is_admitted_socket
+    }
+
+    pub fn get_account(&self) -> Option<Name> {
+        self.request_window.get_account()
+    }
+
+    /// Returns the flow of a job of `kind`. The accounts at an address together get as much as its
+    /// anonymous requesters, and each as much as another.
+    pub fn create_flow(&self, client: IpAddr, kind: impl Hash, requester: impl Hash) -> Flow {
+        match self.get_account() {
+            Some(account) => Flow::new(client, (kind, true), account),
+            None => Flow::new(client, (kind, false), requester),
+        }
     }
 
     pub fn is_socket(&self) -> bool {
@@ -140,6 +181,9 @@ impl Connection {
     /// Drops the socket, and with it every request and response of this connection.
     pub fn close(&self) {
         self.is_closing.store(true, Ordering::Relaxed);
+        if self.is_admitted_socket() {
+            self.table.remove_socket(self.id);
+        }
         if let Some(task) = &*self.task.lock() {
             task.abort();
         }

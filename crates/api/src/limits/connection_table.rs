@@ -3,7 +3,10 @@
 //! Refusing the newcomer would let whoever came first keep everything, and a fixed quota for each
 //! address would lock out the players behind one router or proxy. So a request always gets what it
 //! needs, and the excess is taken from the address that holds the most, and within that address in
-//! the order of [`Connection::measure_usage`].
+//! the order of [`Connection::measure_usage`], and from the accounts within their share last.
+//!
+//! A closed WebSocket would return at once. [`SocketIndex`] therefore limits the number of those, and
+//! the other connections share what they leave.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -14,17 +17,21 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use ahash::HashMap;
+use meterchain_types::Name;
 use parking_lot::Mutex;
 use rustix::process::getrlimit;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::sleep;
 
+use super::socket_index::{SocketAdmission, SocketIndex};
 use super::{Connection, Peer, Resource};
 use crate::config::ApiConfig;
 use crate::error::{ApiError, ApiResult};
 
 /// The most file descriptors that are kept from clients for storage and peers.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 4_096;
+/// WebSockets leave this fraction of the connections to HTTP requests and handshakes.
+const HTTP_DIVISOR: usize = 16;
 /// An eviction frees this fraction of the limit in addition, because it scans all connections.
 const EVICTION_MARGIN_DIVISOR: usize = 32;
 /// A client's newest connections, up to this fraction of the limit, are evicted last. A newcomer is
@@ -35,10 +42,14 @@ const MIN_NEWCOMER_COUNT: usize = 2;
 pub(super) const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
 /// A total may exceed its limit by this fraction while eviction catches up.
 const OVERDRAFT_DIVISOR: usize = 8;
+/// The same for connections, each of which takes one of the reserved file descriptors.
+const CONNECTION_OVERDRAFT_DIVISOR: usize = 64;
 /// The memory of waits for each transaction that the mempool can hold. It covers a request of its own.
 const WAIT_BYTES_PER_PENDING: usize = 4 << 10;
 
 pub struct ConnectionTable {
+    /// Bounds the checks of sockets' keys that nothing waits for.
+    pub authentication_permits: Semaphore,
     limits: [usize; Resource::COUNT],
     totals: [AtomicUsize; Resource::COUNT],
     eviction_counts: [AtomicUsize; Resource::COUNT],
@@ -47,6 +58,10 @@ pub struct ConnectionTable {
     max_connections_per_client: u32,
     quota_counts: Mutex<HashMap<IpAddr, u32>>,
     connections: Mutex<HashMap<u64, Weak<Connection>>>,
+    sockets: Mutex<SocketIndex>,
+    /// The size of `sockets`.
+    socket_count: AtomicUsize,
+    refused_socket_count: AtomicUsize,
     next_id: AtomicU64,
     excess: Notify,
     start_time: Instant,
@@ -64,9 +79,14 @@ impl ConnectionTable {
                 config.max_connections
             );
         }
+        let max_connections = descriptor_count.min(config.max_connections.into()) as usize;
         Self {
+            authentication_permits: Semaphore::new(config.get_read_thread_count().div_ceil(2)),
+            sockets: Mutex::new(SocketIndex::new(compute_socket_limit(max_connections))),
+            socket_count: AtomicUsize::new(0),
+            refused_socket_count: AtomicUsize::new(0),
             limits: [
-                descriptor_count.min(config.max_connections.into()) as usize,
+                max_connections,
                 config.max_streams as usize,
                 config.max_buffered_bytes as usize,
                 max_pending_count.saturating_mul(WAIT_BYTES_PER_PENDING),
@@ -108,6 +128,62 @@ impl ConnectionTable {
         Ok(Some(client))
     }
 
+    pub(super) fn admit_socket(
+        &self,
+        connection: &Connection,
+        account: Option<Name>,
+    ) -> SocketAdmission {
+        let mut sockets = self.sockets.lock();
+        if connection.is_closing() {
+            return SocketAdmission::Refused;
+        }
+        let admission = sockets.admit_socket(connection.id, connection.get_client(), account);
+        (self.socket_count).store(sockets.count_sockets(), Ordering::Relaxed);
+        drop(sockets);
+        if let SocketAdmission::Replaces(id) = admission {
+            let replaced = self.connections.lock().get(&id).and_then(Weak::upgrade);
+            self.eviction_counts[Resource::Connections as usize].fetch_add(1, Ordering::Relaxed);
+            replaced.inspect(|connection| connection.close());
+        }
+        admission
+    }
+
+    pub(super) fn remove_socket(&self, id: u64) {
+        let mut sockets = self.sockets.lock();
+        sockets.remove_socket(id);
+        (self.socket_count).store(sockets.count_sockets(), Ordering::Relaxed);
+    }
+
+    /// Counts the refusal of a socket.
+    pub fn create_socket_limit_error(&self) -> ApiError {
+        self.refused_socket_count.fetch_add(1, Ordering::Relaxed);
+        ApiError::overloaded(format!(
+            "the node has reached its limit of {} WebSockets; connect to another node",
+            self.get_socket_limit()
+        ))
+    }
+
+    pub fn get_socket_limit(&self) -> usize {
+        compute_socket_limit(self.limits[Resource::Connections as usize])
+    }
+
+    pub fn get_socket_count(&self) -> usize {
+        self.socket_count.load(Ordering::Relaxed)
+    }
+
+    pub fn get_refused_socket_count(&self) -> usize {
+        self.refused_socket_count.load(Ordering::Relaxed)
+    }
+
+    /// However many sockets there are, one other connection is served.
+    fn get_limit(&self, resource: Resource) -> usize {
+        let limit = self.limits[resource as usize];
+        match resource {
+            Resource::Connections => limit.max(self.get_socket_count() + 1),
+            _ => limit,
+        }
+    }
+
     pub fn notify_status_change(&self) {
         for connection in self.list_open_connections() {
             connection.status_signal.notify_waiters();
@@ -132,8 +208,12 @@ impl ConnectionTable {
 
     /// Returns whether eviction has fallen behind, so that sources of large amounts must pause.
     pub fn is_overdrawn(&self, resource: Resource) -> bool {
-        let limit = self.limits[resource as usize];
-        self.get_total(resource) > limit + (limit / OVERDRAFT_DIVISOR).max(1)
+        let limit = self.get_limit(resource);
+        let overdraft = match resource {
+            Resource::Connections => limit / CONNECTION_OVERDRAFT_DIVISOR,
+            _ => limit / OVERDRAFT_DIVISOR,
+        };
+        self.get_total(resource) > limit + overdraft.max(1)
     }
 
     pub async fn wait_for_room(&self, resource: Resource) {
@@ -146,7 +226,7 @@ impl ConnectionTable {
     pub async fn run_eviction(&self) {
         loop {
             let is_exceeded =
-                |resource: &Resource| self.get_total(*resource) > self.limits[*resource as usize];
+                |resource: &Resource| self.get_total(*resource) > self.get_limit(*resource);
             let exceeded: Vec<_> = Resource::EVICTING.into_iter().filter(is_exceeded).collect();
             if exceeded.is_empty() {
                 self.excess.notified().await;
@@ -169,9 +249,13 @@ impl ConnectionTable {
     }
 
     fn evict_connections(&self, resource: Resource, now_us: u64) {
-        let limit = self.limits[resource as usize];
+        let (mut limit, mut candidates) = (self.get_limit(resource), self.list_open_connections());
+        if resource == Resource::Connections {
+            candidates.retain(|connection| !connection.is_admitted_socket());
+            limit = limit.saturating_sub(self.get_socket_count()).max(1);
+        }
         let mut clients: HashMap<_, Vec<_>> = HashMap::default();
-        for connection in self.list_open_connections() {
+        for connection in candidates {
             (clients.entry(connection.get_client()).or_default()).push(connection);
         }
         let mut clients = Vec::from_iter(clients.into_values());
@@ -192,6 +276,7 @@ impl ConnectionTable {
                 .map(|connection| measure(connection).0)
                 .sum();
             total += client_total;
+            move_light_accounts_first(connections, client_total, measure);
             largest_clients.extend(rank_client(
                 connections,
                 client_total,
@@ -259,6 +344,7 @@ impl ConnectionTable {
     pub(super) fn remove_connection(&self, id: u64, quota_client: Option<IpAddr>) {
         self.subtract_total(Resource::Connections, 1);
         self.connections.lock().remove(&id);
+        self.remove_socket(id);
         if let Some(client) = quota_client
             && let Entry::Occupied(mut entry) = self.quota_counts.lock().entry(client)
         {
@@ -268,6 +354,30 @@ impl ConnectionTable {
             }
         }
     }
+}
+
+fn compute_socket_limit(max_connections: usize) -> usize {
+    max_connections - max_connections / HTTP_DIVISOR
+}
+
+/// Moves the connections of the accounts that hold at most an equal share of their address's `total`
+/// to the front, where they are evicted last. The anonymous connections have one share together.
+fn move_light_accounts_first(
+    connections: &mut [Arc<Connection>],
+    total: usize,
+    measure: impl Fn(&Arc<Connection>) -> (usize, u128),
+) {
+    let mut amounts: HashMap<Name, usize> = HashMap::default();
+    for connection in connections.iter() {
+        if let Some(account) = connection.get_account() {
+            *amounts.entry(account).or_default() += measure(connection).0;
+        }
+    }
+    let share = total / (amounts.len() + 1);
+    connections.sort_by_cached_key(|connection| {
+        let amount = (connection.get_account()).and_then(|account| amounts.get(&account));
+        amount.is_none_or(|amount| *amount > share)
+    });
 }
 
 /// Orders clients by their total, and equal ones by the score of the last of their `connections`.
@@ -378,11 +488,29 @@ mod tests {
     fn burst_displaces_neither_earlier_players_nor_the_newest() {
         let table = create_table();
         let connections = [SHARED; 8].map(|client| table.admit_connection(client).unwrap());
-        (connections[..7].iter()).for_each(|connection| connection.upgrade_to_socket().unwrap());
+        (connections[..2].iter()).for_each(|connection| connection.upgrade_to_socket().unwrap());
+        let _streams =
+            [2, 3, 4, 5, 6].map(|index| connections[index].acquire_lease(Resource::Streams, 1));
         table.evict_connections(Resource::Connections, 1 << 40);
         assert_eq!(
             list_closing(&connections),
             [false, false, false, true, true, true, false, false]
+        );
+    }
+
+    #[test]
+    fn flood_of_small_holders_does_not_evict_an_account_at_its_address() {
+        let table = create_table();
+        let connections = [SHARED; 5].map(|client| table.admit_connection(client).unwrap());
+        connections[0].set_account(Some(Name::OPERATOR));
+        let _leases = Vec::from_iter(
+            (connections.iter().zip([300, 250, 200, 200, 200]))
+                .map(|(connection, amount)| connection.acquire_lease(Resource::Bytes, amount)),
+        );
+        table.evict_connections(Resource::Bytes, 1 << 40);
+        assert_eq!(
+            list_closing(&connections),
+            [false, true, false, false, false]
         );
     }
 }

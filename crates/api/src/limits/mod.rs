@@ -1,11 +1,13 @@
 //! The bounds on what clients can take from the node, and how clients share what is within them.
 
+mod account_shares;
 mod connection;
 mod connection_table;
 mod fair_pool;
 mod fair_queue;
 mod rate_limiter;
 mod refusal_budget;
+mod socket_index;
 mod wake_moderator;
 
 pub use connection::{Connection, Lease, Peer, Resource};

@@ -1,12 +1,14 @@
-//! Limits the requests per second of each client address.
+//! Limits the requests per second of each client address, and of each account at it.
 
 use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
 use governor::{DefaultKeyedRateLimiter, Quota, RateLimiter};
+use meterchain_types::Name;
 use parking_lot::Mutex;
 
+use super::account_shares::AccountShares;
 use crate::config::MAX_BATCH_SIZE;
 use crate::error::{ApiError, ApiResult};
 
@@ -20,18 +22,35 @@ pub struct ClientRateLimiter {
     max_rate: u32,
     rates: Option<DefaultKeyedRateLimiter<IpAddr>>,
     reserves: Option<DefaultKeyedRateLimiter<IpAddr>>,
+    shares: AccountShares,
 }
 
-/// The start of one connection's current second, and its requests since then.
+/// What the limiter knows of one connection.
 #[derive(Default)]
-pub struct RequestWindow(Mutex<Option<(Instant, u32)>>);
+pub struct RequestWindow(Mutex<WindowState>);
+
+#[derive(Default)]
+struct WindowState {
+    /// The account that a socket has authenticated as.
+    account: Option<Name>,
+    /// The start of the current second, and the requests since then.
+    second: Option<(Instant, u32)>,
+}
 
 impl RequestWindow {
+    pub(super) fn get_account(&self) -> Option<Name> {
+        self.0.lock().account
+    }
+
+    pub(super) fn set_account(&self, account: Option<Name>) {
+        self.0.lock().account = account;
+    }
+
     /// Returns the window's new total.
     fn add_requests(&self, request_count: u32, now: Instant) -> u32 {
-        let mut window = self.0.lock();
-        window.take_if(|(start_time, _)| now >= *start_time + Duration::from_secs(1));
-        let (_, total) = window.get_or_insert((now, 0));
+        let second = &mut self.0.lock().second;
+        second.take_if(|(start_time, _)| now >= *start_time + Duration::from_secs(1));
+        let (_, total) = second.get_or_insert((now, 0));
         *total = total.saturating_add(request_count);
         *total
     }
@@ -51,6 +70,7 @@ impl ClientRateLimiter {
             max_rate,
             rates,
             reserves,
+            shares: AccountShares::default(),
         }
     }
 
@@ -65,23 +85,37 @@ impl ClientRateLimiter {
         let (Some(rates), Some(request_count)) = (&self.rates, request_count) else {
             return Ok(());
         };
-        let is_light =
-            window.add_requests(request_count.get(), Instant::now()) <= MAX_LIGHT_REQUEST_COUNT;
+        let (now, account) = (Instant::now(), window.get_account());
+        let is_light = window.add_requests(request_count.get(), now) <= MAX_LIGHT_REQUEST_COUNT;
         let take_tokens = |limiter: &DefaultKeyedRateLimiter<IpAddr>| {
             matches!(limiter.check_key_n(&client, request_count), Ok(Ok(())))
         };
-        if take_tokens(rates) || (is_light && self.reserves.as_ref().is_some_and(take_tokens)) {
+        if take_tokens(rates)
+            || self
+                .shares
+                .take_tokens(client, account, request_count.get(), self.max_rate, now)
+            || (is_light && self.reserves.as_ref().is_some_and(take_tokens))
+        {
             return Ok(());
         }
+        let suffix =
+            account.map(|account| format!(", and account {account} its share of as many more"));
         Err(ApiError::rate_limited(format!(
-            "{client} exceeds its limit of {} requests or transactions per second",
-            self.max_rate
+            "{client} exceeds its limit of {} requests or transactions per second{}",
+            self.max_rate,
+            suffix.unwrap_or_default()
         )))
+    }
+
+    /// Returns whether the requests from `client` may depend on their account's share.
+    pub fn is_contended(&self, client: IpAddr) -> bool {
+        self.shares.is_contended(client)
     }
 
     /// Frees the state of clients whose burst has refilled.
     pub fn remove_idle_clients(&self) {
         (self.rates.iter().chain(&self.reserves)).for_each(RateLimiter::retain_recent);
+        self.shares.remove_idle_entries(Instant::now());
     }
 }
 
@@ -102,22 +136,17 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: light connections exhaust the reserve")]
-    fn known_issue_flood_over_many_connections_spares_a_player_at_its_address() {
+    fn flood_over_many_connections_spares_a_player_at_its_address() {
         let limiter = ClientRateLimiter::new(4);
-        let is_admitted = || {
-            limiter
-                .charge_requests(CLIENT, &RequestWindow::default(), 1)
-                .is_ok()
+        let is_admitted = |account| {
+            let window = RequestWindow::default();
+            window.set_account(account);
+            limiter.charge_requests(CLIENT, &window, 1).is_ok()
         };
-        let is_player_served = (0..100).all(|_| {
-            while is_admitted() {}
-            is_admitted()
-        });
-        assert!(
-            is_player_served,
-            "known issue: light connections exhaust the reserve"
-        );
+        for _ in 0..16 {
+            while is_admitted(None) || is_admitted(Some(Name::SYSTEM)) {}
+            assert!(is_admitted(Some(Name::OPERATOR)));
+        }
     }
 
     #[test]

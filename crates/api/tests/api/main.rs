@@ -1,12 +1,12 @@
 //! Tests of the HTTP interface over loopback, with a real mempool, history and chain.
 
 mod abandoned_branch;
+mod account_limits;
 mod answer_height;
 mod fair_shares;
 mod faulty_disk;
 mod feeds;
 mod incarnations;
-mod known_issues;
 mod limits;
 mod openapi;
 mod parameters;

@@ -235,11 +235,13 @@ async fn observe_producers(
             continue;
         };
         (height, deadline) = (last.height, Instant::now() + BLOCK_TIMEOUT);
-        let block = (network.client)
-            .request_with_retries(|node| node.get_final_block(height))
-            .await?;
-        let certificate =
-            (block.certificate).filter(|certificate| certificate.epoch == chain.epoch);
+        let block = (network.client).request_with_retries(|node| node.get_final_block(height));
+        let certificate = match block.await {
+            // Without raw blocks, each producer is observed in its turn.
+            Err(error) if error.code() == Some("admin_only") => None,
+            block => block?.certificate,
+        };
+        let certificate = certificate.filter(|certificate| certificate.epoch == chain.epoch);
         let voters = (certificate
             .iter()
             .flat_map(|certificate| &certificate.signatures))

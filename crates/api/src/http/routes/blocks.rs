@@ -95,6 +95,7 @@ fn read_receipts(
     responses((status = OK, body = inline(Binary), content_type = OCTET_STREAM))
 )]
 pub async fn get_raw_block(scope: RequestScope, Path(height): Path<u64>) -> ApiResult<Response> {
+    scope.check_raw_block_access()?;
     let read = move |RequestScope { context, head, .. }: &RequestScope| {
         let bytes =
             context

@@ -1,7 +1,7 @@
 //! The node's metrics, followed by the API's own.
 
 use axum::response::Response;
-use prometheus::{IntCounterVec, IntGauge, Opts, Registry, TextEncoder};
+use prometheus::{IntCounter, IntCounterVec, IntGauge, Opts, Registry, TextEncoder};
 
 use crate::error::{ApiError, ApiResult};
 use crate::http::request_scope::RequestScope;
@@ -45,6 +45,16 @@ fn append_api_metrics(scope: &RequestScope, text: &mut String) -> prometheus::Re
         "The distinct queries of the open row subscriptions",
         scope.context.rows.count_feeds(),
     )?;
+    add_gauge("sockets", "Open WebSockets", connections.get_socket_count())?;
+    add_gauge(
+        "socket_limit",
+        "The most WebSockets that the node admits",
+        connections.get_socket_limit(),
+    )?;
+    let help = "WebSockets that were refused at that limit";
+    let refused_sockets = IntCounter::new("meterchain_api_refused_sockets_total", help)?;
+    refused_sockets.inc_by(connections.get_refused_socket_count() as u64);
+    registry.register(Box::new(refused_sockets))?;
     let help = "Connections closed to keep a resource within its limit";
     let evictions = IntCounterVec::new(
         Opts::new("meterchain_api_evictions_total", help),

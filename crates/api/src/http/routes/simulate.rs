@@ -27,7 +27,6 @@ use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::http::request_body::RequestBody;
 use crate::http::request_scope::RequestScope;
-use crate::limits::Flow;
 use crate::payload::Payload;
 use crate::queries::final_head::FinalHead;
 use crate::queries::receipts::{FinalEntry, ReceiptDecoder};
@@ -188,6 +187,7 @@ pub async fn simulate_transaction(
         if is_large { FIRST_LONG_ATTEMPT } else { 0 },
     );
     loop {
+        let flow = connection.create_flow(client, attempt, requester);
         let (job_context, connection, body) = (context.clone(), connection.clone(), body.clone());
         let freshness = freshness.clone();
         let simulate = move || {
@@ -227,7 +227,7 @@ pub async fn simulate_transaction(
             true => &context.simulations,
             false => &context.long_simulations,
         };
-        match (pool.run_job(Flow::new(client, attempt, requester), simulate)).await? {
+        match (pool.run_job(flow, simulate)).await? {
             Some(response) => return Ok(response),
             None => attempt += 1,
         }

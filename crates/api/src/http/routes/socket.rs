@@ -1,5 +1,8 @@
 //! The handshake of the WebSocket API.
 
+use std::sync::Arc;
+
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::Request;
 use axum::http::{HeaderMap, StatusCode, header};
@@ -14,6 +17,7 @@ use super::is_origin_allowed;
 use crate::caller::Caller;
 use crate::error::{ApiError, ApiResult};
 use crate::http::consistency::{check_chain_id, wait_for_head};
+use crate::http::dispatch::Dispatcher;
 use crate::http::extract::Query;
 use crate::http::request_scope::RequestScope;
 use crate::http::socket::serve_socket;
@@ -49,6 +53,7 @@ pub struct SocketOptions {
 pub async fn open_socket(
     scope: RequestScope,
     Query(options): Query<SocketOptions>,
+    Extension(dispatcher): Extension<Arc<Dispatcher>>,
     mut request: Request,
 ) -> ApiResult<Response> {
     let mut caller = scope.into_caller();
@@ -70,7 +75,13 @@ pub async fn open_socket(
     let connection = caller.connection.clone();
     connection.upgrade_to_socket()?;
     let (upgrade, detail) = (hyper::upgrade::on(&mut request), options.receipts);
-    let session = serve_socket(caller, upgrade, detail.unwrap_or_default(), min_height);
+    let session = serve_socket(
+        caller,
+        dispatcher,
+        upgrade,
+        detail.unwrap_or_default(),
+        min_height,
+    );
     connection.replace_task(tokio::spawn(session).abort_handle());
     Ok(response)
 }

@@ -16,10 +16,13 @@ use meterchain_models::{
 use meterchain_types::{Refusal, SignedTransaction, decode};
 use serde::Deserialize;
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_tungstenite::tungstenite::Message;
 
+use super::authenticator::Authenticator;
 use super::channel::{Channel, SessionEnd, SessionResult};
+use super::replies::Replies;
+use super::requests::Requests;
 use super::row_subscriptions::RowSubscriptions;
 use crate::caller::Caller;
 use crate::config::MAX_BATCH_SIZE;
@@ -30,6 +33,7 @@ use crate::feeds::submission::{
 };
 use crate::feeds::subscription::{ResumePosition, Step, Subscription, check_height_range};
 use crate::feeds::transaction_tracker::{RESULT_BYTES, TransactionTracker, create_refused_result};
+use crate::http::dispatch::Dispatcher;
 use crate::http::request_body::parse_json_object;
 use crate::limits::Resource;
 
@@ -38,11 +42,16 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(45);
 const MAX_SUBSCRIPTION_COUNT: usize = 64;
 /// The socket is not read beyond this many bytes before the session answers.
 const MAX_BATCH_BYTES: usize = 64 << 10;
+/// How long a socket beyond the node's limit has to win its admission.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Session {
     caller: Caller,
     channel: Channel,
     tracker: TransactionTracker,
+    authenticator: Authenticator,
+    requests: Requests,
+    replies: Arc<Replies>,
     subscriptions: Vec<NumberedSubscription>,
     rows: RowSubscriptions,
     /// The delivered height at which every subscription was last caught up.
@@ -66,12 +75,17 @@ struct NumberedSubscription {
 /// Serves the connection that `upgrade` yields until either side closes it.
 pub async fn serve_socket(
     caller: Caller,
+    dispatcher: Arc<Dispatcher>,
     upgrade: OnUpgrade,
     detail: ReceiptDetail,
     min_height: u64,
 ) {
     let connection = caller.connection.clone();
-    if let Some(mut session) = Box::pin(Session::open(caller, upgrade, detail, min_height)).await {
+    if let Some(mut session) = Box::pin(Session::open(
+        caller, dispatcher, upgrade, detail, min_height,
+    ))
+    .await
+    {
         let Err(end) = session.serve_messages().await;
         Box::pin(session.close_connection(end)).await;
     }
@@ -82,15 +96,19 @@ pub async fn serve_socket(
 impl Session {
     async fn open(
         caller: Caller,
+        dispatcher: Arc<Dispatcher>,
         upgrade: OnUpgrade,
         detail: ReceiptDetail,
         min_height: u64,
     ) -> Option<Box<Self>> {
         let inbox = Arc::new(Inbox::for_socket());
         Some(Box::new(Self {
+            replies: Arc::new(Replies::new(inbox.clone())),
             channel: Channel::open(upgrade.await.ok()?, &caller).await,
             tracker: TransactionTracker::new(caller.clone(), inbox, detail),
             caller,
+            authenticator: Authenticator::new(),
+            requests: Requests::new(dispatcher),
             caught_up_height: None,
             subscriptions: Vec::new(),
             rows: RowSubscriptions::default(),
@@ -110,13 +128,18 @@ impl Session {
         let mut heartbeat = pin!(sleep_until(self.get_heartbeat_time()));
         let mut status_change = pin!(connection.status_signal.notified());
         self.queue_changed_status()?;
+        if !connection.is_admitted_socket() {
+            Box::pin(self.wait_for_admission()).await?;
+        }
         loop {
+            (self.authenticator).recheck_if_due(&self.caller, &self.replies);
             let has_backlog = self.send_final_blocks().await?;
             // A cancelled wait for a bulk turn would lose its position in the queue.
             if self.tracker.is_blocked() {
                 let _ = self.tracker.wait_for_progress().await;
                 continue;
             }
+            let accepts_input = self.accepts_input();
             tokio::select! {
                 biased;
                 // A lookup that finds its queue full is repeated.
@@ -125,7 +148,7 @@ impl Session {
                     status_change.set(connection.status_signal.notified());
                     self.queue_changed_status()?;
                 }
-                message = self.channel.receive_message() => self.handle_messages(message?)?,
+                message = self.channel.receive_message(), if accepts_input => self.handle_messages(message?)?,
                 () = &mut heartbeat => {
                     if self.get_heartbeat_time() <= Instant::now() {
                         self.queue_status()?;
@@ -136,6 +159,39 @@ impl Session {
                 () = yield_now(), if has_backlog => {}
             }
         }
+    }
+
+    /// Fails unless the first message authenticates an account that replaces another socket.
+    async fn wait_for_admission(&mut self) -> SessionResult {
+        let authenticate = async {
+            self.channel.flush_output().await?;
+            if let Message::Text(text) = self.channel.receive_message().await?
+                && let Ok(ClientMessage::Authenticate { .. }) = serde_json::from_str(&text)
+            {
+                self.handle_text(text.as_bytes())?;
+            }
+            while self.authenticator.is_checking() {
+                self.tracker.inbox.signal.notified().await;
+            }
+            SessionResult::Ok(())
+        };
+        (timeout(ADMISSION_TIMEOUT, authenticate).await).unwrap_or(Ok(()))?;
+        match self.caller.connection.is_admitted_socket() {
+            true => Ok(()),
+            false => Err(self
+                .caller
+                .context
+                .connections
+                .create_socket_limit_error()
+                .into()),
+        }
+    }
+
+    /// At an address that is over its rate, the next message is charged to the account being checked.
+    fn accepts_input(&self) -> bool {
+        !(self.requests.is_full()
+            || self.authenticator.is_checking()
+                && self.caller.context.rates.is_contended(self.caller.client))
     }
 
     fn get_heartbeat_time(&self) -> Instant {
@@ -157,6 +213,9 @@ impl Session {
             if (result.id).is_some_and(|id| self.tracker.withdraw_transaction(id)) {
                 self.channel.queue_message(&ServerMessage::Result(result))?;
             }
+        }
+        for (text, _lease) in self.replies.take_messages() {
+            self.channel.queue_text(text, true)?;
         }
         let marked_height = self.tracker.inbox.marked_height.load(Ordering::Relaxed);
         let can_continue =
@@ -236,6 +295,7 @@ impl Session {
     fn handle_messages(&mut self, message: Message) -> SessionResult {
         let (mut next_message, mut transactions) = (Some(message), Vec::new());
         let (mut byte_count, mut message_count, mut outcome) = (0, 0, Ok(()));
+        let mut uncharged_count = 0;
         while let Some(message) = next_message.take() {
             (byte_count, message_count) = (byte_count + message.len(), message_count + 1);
             match message {
@@ -248,11 +308,16 @@ impl Session {
                         self.channel.queue_message(&ServerMessage::Result(result))?;
                     }
                 },
-                Message::Text(text) => self.handle_text(text.as_bytes())?,
+                Message::Text(text) => {
+                    uncharged_count += usize::from(!self.handle_text(text.as_bytes())?)
+                }
                 // The library answers pings and closes.
                 _ => {}
             }
-            if byte_count < MAX_BATCH_BYTES && message_count < MAX_BATCH_SIZE {
+            if byte_count < MAX_BATCH_BYTES
+                && message_count < MAX_BATCH_SIZE
+                && self.accepts_input()
+            {
                 match self.channel.receive_message().now_or_never().transpose() {
                     Ok(message) => next_message = message,
                     Err(end) => outcome = Err(end),
@@ -260,7 +325,7 @@ impl Session {
             }
         }
         self.caller
-            .charge_requests(message_count - transactions.len())?;
+            .charge_requests(message_count - transactions.len() - uncharged_count)?;
         (self.submit_transactions(transactions, byte_count)).and(outcome)
     }
 
@@ -321,8 +386,29 @@ impl Session {
         Ok(())
     }
 
-    fn handle_text(&mut self, text: &[u8]) -> SessionResult {
-        match parse_json_object(text, "message") {
+    /// Returns whether the message remains to be charged.
+    fn handle_text(&mut self, text: &[u8]) -> SessionResult<bool> {
+        let outcome = match parse_json_object(text, "message") {
+            Ok(ClientMessage::Authenticate {
+                account,
+                authorization,
+            }) => {
+                let is_repeated = self.authenticator.has_credential();
+                let (replies, min_height) =
+                    (&self.replies, self.required_height.max(self.sent_height));
+                (self.authenticator).start_authentication(
+                    &self.caller,
+                    replies,
+                    account,
+                    &authorization,
+                    min_height,
+                )?;
+                return Ok(is_repeated);
+            }
+            Ok(ClientMessage::Request(request)) => {
+                self.requests.start_request(&self.replies, request)?;
+                return Ok(false);
+            }
             Ok(ClientMessage::Watch { ids }) => {
                 if ids.len() > MAX_BATCH_SIZE {
                     return Err(ApiError::batch_too_large(ids.len()).into());
@@ -335,7 +421,7 @@ impl Session {
             Ok(ClientMessage::SubscribeRows(request)) => self.add_row_subscription(*request),
             Ok(ClientMessage::Unsubscribe { subscription }) => {
                 if !self.has_subscription(subscription) {
-                    return Ok(());
+                    return Ok(true);
                 }
                 (self.subscriptions).retain(|entry| entry.number != subscription);
                 self.rows.remove_subscription(subscription);
@@ -355,7 +441,8 @@ impl Session {
                 }
                 _ => Err(error.into()),
             },
-        }
+        };
+        outcome.map(|()| true)
     }
 
     fn has_subscription(&self, number: u32) -> bool {
@@ -461,6 +548,7 @@ impl Session {
         });
         let positions = positions.chain(self.rows.report_positions(freshness.incarnation));
         let status = SocketStatus {
+            challenge: (self.reported_status.is_none()).then_some(self.authenticator.challenge),
             chain_id: context.chain_id,
             protocol_version: head.chain_state.epoch.protocol_version,
             incarnation: freshness.incarnation,
