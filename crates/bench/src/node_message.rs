@@ -2,9 +2,10 @@
 
 use meterchain_client::{ApiError, ReceiptSummary, TransactionStatus};
 use meterchain_models::SubscriptionPosition;
-use meterchain_types::{Name, Outcome, TransactionId};
+use meterchain_types::{Hash, Name, Outcome, TransactionId};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
 
 /// The fields of all types together, because a tagged enum would buffer each message.
 #[derive(Default, Deserialize)]
@@ -16,12 +17,23 @@ pub(crate) struct NodeMessage {
     pub status: Option<TransactionStatus>,
     pub error: Option<ApiError>,
     pub receipt: Option<PlayerReceipt>,
+    pub chain_id: Option<Hash>,
+    pub challenge: Option<Hash>,
     pub age_ms: u64,
     pub is_connected: bool,
     pub subscriptions: Vec<SubscriptionPosition>,
     pub subscription: u32,
     pub next_height: u64,
     pub block: Option<FeedBlock>,
+    pub height: u64,
+    pub incarnation: u32,
+    pub is_snapshot: bool,
+    pub rows: Vec<RowValue>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct RowValue {
+    pub value: Option<Box<RawValue>>,
 }
 
 #[derive(Clone, Copy, Default, Deserialize)]
@@ -31,6 +43,7 @@ pub(crate) enum MessageKind {
     Status,
     Subscribed,
     Block,
+    Rows,
     Unsubscribed,
     Closing,
     #[default]

@@ -2,26 +2,33 @@
 
 use std::collections::HashMap;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use futures::future::OptionFuture;
 use meterchain_client::{
     ClientError, ReceiptSummary, Socket, TransactionResult, TransactionStatus,
 };
-use meterchain_models::{ClientMessage, SubscribeRequest};
-use meterchain_types::{Name, SignedTransaction, TransactionId};
+use meterchain_crypto::SecretKey;
+use meterchain_models::{
+    ClientMessage, SubscribeRequest, SubscribeRowsRequest, compute_authentication_message,
+};
+use meterchain_types::{Authorization, Name, SignedTransaction, TransactionId, encode};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::feeds::FeedRecorder;
 use crate::liveness::Liveness;
 use crate::node_message::{MessageKind, NodeMessage, PlayerReceipt};
+use crate::rows::{RowPosition, RowRecorder, RowTemplate};
 use crate::targets::{Rotation, Targets};
 
 /// The mean pause after the first connection that fails or ends early. Each further one doubles it.
 pub(crate) const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(3);
 /// A connection that has lasted this long is replaced at once.
 const MIN_STABLE_DURATION: Duration = Duration::from_secs(5);
@@ -36,7 +43,11 @@ pub(crate) struct Shared {
     pub rotation: Rotation,
     pub resend_timeout: Option<Duration>,
     pub feeds: Arc<Mutex<FeedRecorder>>,
+    pub row_templates: Vec<RowTemplate>,
+    pub rows: Mutex<RowRecorder>,
     pub reconnection_count: AtomicU64,
+    /// The first error with which a node has ended a subscription for good.
+    pub subscription_error: OnceLock<String>,
 }
 
 pub(crate) struct Connection {
@@ -45,16 +56,30 @@ pub(crate) struct Connection {
     pending: HashMap<TransactionId, (Instant, Reply)>,
     /// The topic and the next height of each subscription, by its number.
     feeds: Vec<(Name, Option<u64>)>,
+    /// The positions of the row subscriptions, whose numbers follow those of the feeds.
+    rows: Vec<Option<RowPosition>>,
+    player: Player,
     seen_height: u64,
+}
+
+/// The account that a connection authenticates as, and whose rows it follows.
+pub(crate) struct Player {
+    pub account: Name,
+    pub key: SecretKey,
+    /// Whether its rows are compared with reads after the run.
+    pub is_checked: bool,
 }
 
 impl Connection {
     pub fn new(
         shared: Arc<Shared>,
         submissions: mpsc::UnboundedReceiver<Submission>,
+        player: Player,
         topics: impl Iterator<Item = Name>,
     ) -> Self {
         Self {
+            rows: vec![None; shared.row_templates.len()],
+            player,
             shared,
             submissions,
             pending: HashMap::new(),
@@ -84,7 +109,9 @@ impl Connection {
             }
             let query = format!("min_height={}", self.seen_height);
             let handshake_start = Instant::now();
-            let Ok(socket) = Box::pin(target.open_socket(&query)).await else {
+            let open = async { self.start_session(target.open_socket(&query).await?).await };
+            let Ok(Ok(socket)) = Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, open)).await
+            else {
                 continue;
             };
             if opening.take().is_none() {
@@ -101,12 +128,24 @@ impl Connection {
         }
     }
 
-    /// Returns when the connection should be replaced.
-    async fn exchange_messages(
-        &mut self,
-        mut socket: Socket,
-        liveness: &mut Liveness,
-    ) -> Result<(), ClientError> {
+    /// Authenticates, and starts or resumes the subscriptions.
+    async fn start_session(&self, mut socket: Socket) -> Result<Socket, ClientError> {
+        let (status, Player { account, key, .. }) =
+            (socket.receive_message::<NodeMessage>().await?, &self.player);
+        if let Some((chain_id, challenge)) = status.chain_id.zip(status.challenge) {
+            let signature = key.sign(&compute_authentication_message(
+                &chain_id, &challenge, *account,
+            ));
+            let authorization = STANDARD.encode(encode(&Authorization::from_ed25519(
+                key.public_key(),
+                signature,
+            )));
+            (socket.send_message(&ClientMessage::Authenticate {
+                account: *account,
+                authorization,
+            }))
+            .await?;
+        }
         for (subscription, (topic, from_height)) in (0..).zip(&self.feeds) {
             let request = SubscribeRequest {
                 subscription,
@@ -117,6 +156,24 @@ impl Connection {
             };
             (socket.send_message(&ClientMessage::Subscribe(Box::new(request)))).await?;
         }
+        let rows = self.shared.row_templates.iter().zip(&self.rows);
+        for (subscription, (template, position)) in (self.feeds.len() as u32..).zip(rows) {
+            let request = SubscribeRowsRequest {
+                after_height: position.map(|position| position.height),
+                incarnation: position.map(|position| position.incarnation),
+                ..template.create_request(subscription, *account)
+            };
+            (socket.send_message(&ClientMessage::SubscribeRows(Box::new(request)))).await?;
+        }
+        Ok(socket)
+    }
+
+    /// Returns when the connection should be replaced.
+    async fn exchange_messages(
+        &mut self,
+        mut socket: Socket,
+        liveness: &mut Liveness,
+    ) -> Result<(), ClientError> {
         let mut resend_time = None;
         let mut probe_timer = pin!(tokio::time::sleep_until(liveness.get_deadline().into()));
         loop {
@@ -178,6 +235,10 @@ impl Connection {
             MessageKind::Status => {
                 for position in message.subscriptions {
                     self.advance_feed(position.subscription, position.next_height);
+                    let index = (position.subscription as usize).wrapping_sub(self.feeds.len());
+                    if let Some(Some(row)) = self.rows.get_mut(index) {
+                        row.height = row.height.max(position.next_height.saturating_sub(1));
+                    }
                 }
                 let (age, is_waiting) = (
                     Duration::from_millis(message.age_ms),
@@ -197,10 +258,43 @@ impl Connection {
                 let is_new = self.advance_feed(subscription, block.height + 1);
                 (self.shared.feeds.lock()).record_delivery(topic, block.height, is_new);
             }
-            MessageKind::Unsubscribed | MessageKind::Closing => return false,
+            MessageKind::Rows => {
+                liveness.record_message(!message.is_snapshot, !self.pending.is_empty(), now);
+                return self.record_rows(message).is_some();
+            }
+            MessageKind::Unsubscribed | MessageKind::Closing => {
+                if let Some(error) = message
+                    .error
+                    .filter(|error| !error.retryable && error.code != "branch_abandoned")
+                {
+                    self.shared.subscription_error.get_or_init(|| error.message);
+                }
+                return false;
+            }
             MessageKind::Other => {}
         }
         true
+    }
+
+    /// Returns `None` if the connection has no such subscription.
+    fn record_rows(&mut self, mut message: NodeMessage) -> Option<()> {
+        let index = (message.subscription as usize).checked_sub(self.feeds.len())?;
+        let position = RowPosition {
+            height: message.height,
+            incarnation: message.incarnation,
+        };
+        let previous = self.rows.get_mut(index)?.replace(position);
+        self.seen_height = self.seen_height.max(message.height);
+        let finality_time = self.shared.feeds.lock().record_finality(message.height);
+        let (template, mut recorder) = (&self.shared.row_templates[index], self.shared.rows.lock());
+        if let Some(previous) = previous {
+            recorder.record_update((index, template), previous, &message, finality_time);
+        }
+        if self.player.is_checked {
+            let value = message.rows.pop().and_then(|row| row.value);
+            (recorder.latest_values).insert(template.format_path(self.player.account), value);
+        }
+        Some(())
     }
 
     fn record_receipt(&mut self, receipt: PlayerReceipt) -> ReceiptSummary {

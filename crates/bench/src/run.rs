@@ -99,7 +99,7 @@ pub async fn run_bench(
         &config.workload,
         config.abis,
         &config.accounts,
-        config.key_seeds,
+        config.key_seeds.clone(),
         config.seed,
     )?;
     generator.derive_keys(share, (rate * duration.as_secs_f64()) as usize);
@@ -120,8 +120,14 @@ pub async fn run_bench(
                 .filter_map(|(index, name)| share.contains(index).then_some(*name));
             let accounts = Vec::from_iter(accounts);
             Some(
-                Players::connect(players, &accounts, targets.clone(), config.resend_timeout)
-                    .await?,
+                Players::connect(
+                    players,
+                    &accounts,
+                    &config.key_seeds,
+                    targets.clone(),
+                    config.resend_timeout,
+                )
+                .await?,
             )
         }
         None => None,
@@ -244,8 +250,8 @@ pub async fn run_bench(
         result = complete_requests => result,
         (never, ()) = futures::future::join(log_progress(&submitter), handle_interruption) => match never {},
     };
-    let players =
-        OptionFuture::from(submitter.players.as_ref().map(Players::collect_samples)).await;
+    let players = (submitter.players.as_ref()).map(|players| players.collect_samples(client));
+    let players = OptionFuture::from(players).await.transpose()?;
     drop(probes);
     if max_send_delay > MAX_SEND_DELAY {
         warn!(

@@ -9,7 +9,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use meterchain_bench::{
     AccountShare, BenchConfig, FloodConfig, FloodKind, Measurements, PlayerConfig, ReadConfig,
-    Report, Workload, run_bench,
+    Report, RowTemplate, Workload, run_bench,
 };
 use meterchain_client::{Client, MAX_BATCH_SIZE, NodeClient, Protocol};
 use meterchain_crypto::SecretKey;
@@ -83,6 +83,10 @@ pub struct TrafficOptions {
     /// Subscribes each sender to the events that have its name as a topic, and times their delivery
     #[arg(long, requires = "connections")]
     feeds: bool,
+    /// Makes each WebSocket follow this row, and checks and times its changes. `{account}` stands for
+    /// the socket's first account, as in `arcade/players/{account}`
+    #[arg(long, value_name = "CONTRACT/TABLE/KEY", num_args = 1.., requires = "connections")]
+    rows: Vec<RowTemplate>,
     /// Times the deliveries from these nodes' first report of a block, such as a gateway's followers
     /// [default: the first report on any of the WebSockets]
     #[arg(long, value_name = "NODE", num_args = 1.., value_delimiter = ',', requires = "connections")]
@@ -229,6 +233,7 @@ impl TrafficOptions {
             players: self.connections.map(|count| PlayerConfig {
                 connection_count: count.get(),
                 has_feeds: self.feeds,
+                rows: self.rows,
                 finality_nodes,
             }),
             key_seeds: keyed_accounts.into_iter().flatten().collect(),
