@@ -165,3 +165,29 @@ test("`demo --keep-running` prints the addresses of both pages", async () => {
   await expectText(getField(explorer, "Final height")).toMatch(/^\d+$/);
   expect(await demo.interruptProgram()).toMatchObject({ exitCode: 0 });
 });
+
+test("the boss and the leaderboard follow every player's attacks without a request", async () => {
+  const page = await openPage(browser, `${devnet.getUrl()}/game`);
+  await signIn(page, "player11");
+  const [boss, leaders] = [
+    page.getByRole("region", { name: "Boss" }),
+    page.getByRole("list", { name: "Leaderboard" }),
+  ];
+  await expectText(boss).toContain("100,000 of 100,000 health");
+  const requests: string[] = [];
+  page.on(
+    "request",
+    (request) => /tables\/(bosses|leaderboard)/.test(request.url()) && requests.push(request.url()),
+  );
+  const client = new Client(devnet.urls);
+  const arcade = await client.loadContract("arcade", abi);
+  const { value: damage } = await arcade.callAction(await client.getDevnetSigner("player12"), "ranked_raid", {
+    boss: 0,
+  });
+  await expectText(leaders).toBe(`player12 ${damage.toLocaleString("en-US")}`);
+  await expectText(boss).toContain(`${(100_000 - damage).toLocaleString("en-US")} of 100,000 health`);
+  await clickButton(page, "Attack");
+  await expectText(leaders.locator("[aria-current=true]")).toContain("player11");
+  expect(requests).toEqual([]);
+  await saveScreenshot(page, "game-raid");
+});

@@ -2,7 +2,7 @@
 
 import { join } from "node:path";
 
-import { Client } from "@meterchain/client";
+import { type Abi, Client, type Row, type RowView } from "@meterchain/client";
 import { beforeAll, expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
 
@@ -132,4 +132,27 @@ test("the feed continues after an empty page of the history", async () => {
   await clickButton(page, "Follow");
   expect(await page.getByText(/player2 has|The feed has stopped/).innerText()).toContain("player2 has");
   expect(await page.getByRole("listitem").allInnerTexts()).toContain("Received 7 from player1");
+});
+
+test("watched rows show an index's top, and a balance that a nested call has changed", async () => {
+  const controller = new AbortController();
+  onTestFinished(() => controller.abort());
+  const { signal } = controller;
+  const watcher = new Client(devnet.urls, { WebSocket });
+  await callAction("token", "token", "mint", { amounts: [["player9", 5_000]] });
+  await callAction("player9", "token", "approve", { spender: "market", amount: 5_000 });
+  const balances = (await watcher.loadContract("token")).watchRows("balances", { key: ["player3"], signal });
+  const market = await watcher.loadContract("market");
+  const leaders = market.watchRows("by_revenue", { limit: 1, reverse: true, signal });
+  const [id] = (await callAction("player3", "market", "open_chest", {})).value as [bigint];
+  await callAction("player3", "market", "offer_item", { id, price: 4_000 });
+  await watcher.getStatus();
+  const [before] = await Promise.all([balances.next(), leaders.next()]);
+  const { height } = (await callAction("player9", "market", "buy_item", { id, price: 4_000 })).receipt;
+  const value = ((before.value as RowView<Row<Abi, string>>).rows[0]?.value as bigint) + 4_000n;
+  expect((await balances.next()).value).toMatchObject({ height, rows: [{ value }] });
+  expect((await leaders.next()).value).toMatchObject({
+    height,
+    rows: [{ key: [expect.anything(), "player3"] }],
+  });
 });

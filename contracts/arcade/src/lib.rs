@@ -21,6 +21,7 @@ pub const BOSS_HEALTH: u32 = 100_000;
 pub const CHEST_PRICE: u64 = 100;
 
 const BASE_RESERVED_FUEL: u64 = 300_000;
+const RANKED_RESERVED_FUEL: u64 = 500_000;
 const RESERVED_FUEL_PER_ROUND: u64 = 16_000;
 const RESERVED_FUEL_PER_ITEM: u64 = 30_000;
 
@@ -35,6 +36,15 @@ pub const PLAYERS: Table<Name, Player> = Table::new("players");
 /// Bosses by number.
 #[table]
 pub const BOSSES: Table<u32, Boss> = Table::new("bosses");
+
+/// The damage that each account has dealt in ranked raids.
+#[table]
+pub const RANKED_DAMAGE: Table<Name, u64> = Table::new("ranked_damage");
+
+/// Those accounts by their damage. An `Index` would do this too, but its build and its checks
+/// would make the module half again as large.
+#[table]
+pub const LEADERBOARD: Table<(u64, Name), ()> = Table::new("leaderboard");
 
 /// Items by owner and serial number.
 #[table]
@@ -155,8 +165,25 @@ pub fn claim_coins() -> Result<(), Error> {
 /// Deals 1 to 1,000 damage to `boss`, adds it to the sender's score and returns it.
 #[action]
 pub fn raid(boss: u32) -> u32 {
+    deal_damage(boss, BASE_RESERVED_FUEL)
+}
+
+/// Like [`raid`], and also counts the damage for the leaderboard.
+#[action]
+pub fn ranked_raid(boss: u32) -> u32 {
+    let damage = deal_damage(boss, RANKED_RESERVED_FUEL);
     let sender = get_sender();
-    let damage = 1 + reserve_fuel(BASE_RESERVED_FUEL).next_below(1_000);
+    let previous_total = RANKED_DAMAGE.get(&sender).unwrap_or_default();
+    let total = previous_total + u64::from(damage);
+    RANKED_DAMAGE.set(&sender, &total);
+    LEADERBOARD.remove(&(previous_total, sender));
+    LEADERBOARD.set(&(total, sender), &());
+    damage
+}
+
+fn deal_damage(boss: u32, reserved_fuel: u64) -> u32 {
+    let sender = get_sender();
+    let damage = 1 + reserve_fuel(reserved_fuel).next_below(1_000);
     BOSSES.update(&boss, |row| {
         row.damage += damage;
         if row.damage >= BOSS_HEALTH {

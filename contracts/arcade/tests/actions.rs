@@ -140,6 +140,19 @@ fn raid_defeats_the_boss_at_its_health() {
 }
 
 #[test]
+fn only_ranked_raids_count_for_the_leaderboard() {
+    let mut chain = TestChain::new();
+    chain.script_draws([8]).send_call(SENDER, raid::call(2));
+    for draw in [2, 999] {
+        (chain.script_draws([draw])).send_call(SENDER, ranked_raid::call(2));
+    }
+    assert_eq!(chain.get_row(&RANKED_DAMAGE, &ALICE), Some(1_003));
+    let ranks = [3, 1_003].map(|total| chain.get_row(&LEADERBOARD, &(total, ALICE)));
+    assert_eq!(ranks, [None, Some(())]);
+    assert_eq!(chain.get_row(&BOSSES, &2).unwrap().damage, 1_012);
+}
+
+#[test]
 fn battle_is_even_and_updates_both_players() {
     let mut chain = TestChain::new();
     chain.create_account(BOB.as_str());

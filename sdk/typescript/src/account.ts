@@ -21,7 +21,7 @@ import type {
 } from "./models.js";
 import { checkRange } from "./ranges.js";
 import { BYTES_32, checkVersion, ED25519_SCHEME, EXTENDED_VERSION, type Transaction } from "./transaction.js";
-import type { ApiRequest } from "./transport.js";
+import type { ApiRequest, ReadHeight } from "./transport.js";
 
 const SESSION_TYPE = createStructType("Session", [
   { name: "contract", type: "name" },
@@ -91,7 +91,7 @@ const KEY_CHANGE_TYPES = new Map<string, AbiType>([
   ["set_keys", SET_KEYS_TYPE],
 ]);
 
-export interface AccountOptions {
+export interface AccountOptions extends ReadHeight {
   requiredUs?: number | bigint;
   sponsor?: string;
 }
@@ -100,9 +100,13 @@ export function getAccountPath(name: string): string {
   return `v1/accounts/${parseValue("name", name, "account")}`;
 }
 
-export function createAccountRequest(name: string, { requiredUs, sponsor }: AccountOptions = {}): ApiRequest {
+export function createAccountRequest(
+  name: string,
+  { requiredUs, sponsor, height }: AccountOptions = {},
+): ApiRequest {
   if (requiredUs !== undefined) parseValue("u64", requiredUs, "requiredUs");
-  return { path: getAccountPath(name), query: { required_us: requiredUs, sponsor } };
+  checkRange("count", { height });
+  return { path: getAccountPath(name), query: { required_us: requiredUs, sponsor, height } };
 }
 
 export function parseAccount({ cpu, role, sponsorship, sponsored_cpu, ...account }: Json<Account>): Account {

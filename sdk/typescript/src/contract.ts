@@ -24,9 +24,10 @@ import type { Action, FailedCall, Proof, Receipt } from "./models.js";
 import type { SendOptions } from "./planner.js";
 import { type StateRootSource, verifyRowProof } from "./proof.js";
 import { checkRange } from "./ranges.js";
-import type { SubscriptionOptions } from "./subscription.js";
+import { type IdentifiedRow, type RowUpdate, type RowView, watchRows } from "./row-watch.js";
+import { createBranchError, type SubscriptionOptions } from "./subscription.js";
 import { formatTopic, type TopicValue } from "./topics.js";
-import { type Transport, UNORDERED } from "./transport.js";
+import { type ReadHeight, type Transport, UNORDERED } from "./transport.js";
 
 const MAX_PAGE_SIZE = 1_000;
 
@@ -51,13 +52,33 @@ export interface Row<A extends Abi, Name> {
   value: RowValue<A, Name>;
 }
 
-export interface RowRange<A extends Abi, Name> {
+export interface RowRange<A extends Abi, Name> extends ReadHeight {
   /** The leading key parts. */
   prefix?: Partial<KeyInput<A, Name>>;
   /** Starts after this key, which does not have to exist. */
   after?: KeyInput<A, Name> | undefined;
   /** The maximum number of rows. By default there is none. */
   limit?: number;
+  /** Yields the rows from the greatest key down. */
+  reverse?: boolean;
+}
+
+/** Selects a whole table by default. It may select at most 100,000 rows. */
+export interface RowQuery<A extends Abi, Name> extends Pick<
+  RowRange<A, Name>,
+  "prefix" | "limit" | "reverse"
+> {
+  /** One row, in place of `prefix`. */
+  key?: KeyInput<A, Name>;
+  /** Ends the iteration with the signal's reason. */
+  signal?: AbortSignal;
+}
+
+interface UntypedRange extends ReadHeight {
+  prefix?: unknown;
+  after?: unknown;
+  limit?: number | undefined;
+  reverse?: boolean | undefined;
 }
 
 interface JsonRow {
@@ -172,9 +193,11 @@ export class Contract<A extends Abi = Abi> {
   async getRow<Name extends TableName<A>>(
     tableName: Name,
     key: KeyInput<A, Name>,
+    { height }: ReadHeight = {},
   ): Promise<RowValue<A, Name> | undefined> {
+    checkRange("count", { height });
     const table = getDeclaration(this.abi, "tables", tableName);
-    const row = await this.#requestRow(table, key, false);
+    const row = await this.#requestRow(table, key, false, height);
     return "value" in row ? (parseRowValue(table, row) as RowValue<A, Name>) : undefined;
   }
 
@@ -198,37 +221,94 @@ export class Contract<A extends Abi = Abi> {
     });
   }
 
-  /** Yields rows in key order. Each page of 1,000 is read at the then final height. */
+  /** Yields rows in key order. Without `height`, each page of 1,000 is read at the then final height. */
   async *scanRows<Name extends TableName<A>>(
     tableName: Name,
-    { prefix, after, limit = Infinity }: RowRange<A, Name> = {},
+    range: RowRange<A, Name> = {},
   ): AsyncGenerator<Row<A, Name>> {
-    checkRange("bound", { limit });
+    checkRange("bound", { limit: range.limit });
+    checkRange("count", { height: range.height });
     const table = getDeclaration(this.abi, "tables", tableName);
-    const prefixText = formatKeyParts(table, parseKeyParts(table, prefix ?? [], false));
-    let cursor: string | null | undefined = after && hex.encode(encodeRowKey(table, after, true, this.abi));
-    const prefixHex = hex.encode(encodeRowKey(table, prefix ?? [], false, this.abi));
-    // A node refuses a cursor outside the prefix. Such a key precedes or follows all of its rows.
-    if (cursor && !cursor.startsWith(prefixHex)) cursor = cursor < prefixHex ? undefined : null;
-    for (let remainingCount = limit; remainingCount > 0 && cursor !== null;) {
-      const query = { prefix: prefixText, cursor, limit: Math.min(remainingCount, MAX_PAGE_SIZE) };
-      const page: RowPage = await this.#transport.requestAnyNode({ path: this.#getRowsPath(table), query });
+    for await (const page of this.#readPages(table, range))
+      for (const row of page.rows) yield parseRow(table, row) as Row<A, Name>;
+  }
+
+  /**
+   * Yields the rows that `query` selects, and again after each final block that changes them, across node
+   * failures, upgrades and recoveries. A consumer that falls minutes behind skips to the newest rows.
+   */
+  async *watchRows<Name extends TableName<A>>(
+    tableName: Name,
+    { key, prefix = key, limit, reverse, signal }: RowQuery<A, Name> = {},
+  ): AsyncGenerator<RowView<Row<A, Name>>> {
+    checkRange("bound", { limit });
+    if (key && prefix !== key) throw new RangeError("expected only one of key and prefix");
+    const table = getDeclaration(this.abi, "tables", tableName);
+    const parts: unknown = JSON.parse(formatJson(parseKeyParts(table, prefix ?? [], key !== undefined)));
+    const source = {
+      query: {
+        ...{ contract: this.name, table: table.name, [key ? "key" : "prefix"]: parts, reverse },
+        limit: limit === Infinity ? undefined : limit,
+      },
+      parseRow: (row: JsonRow) => parseRow(table, row) as Row<A, Name>,
+      readSnapshot: () => this.#readSnapshot(table, { prefix, limit, reverse }),
+    };
+    yield* watchRows(this.#transport, source, signal);
+  }
+
+  /** Reads over HTTP what a subscription to `range` starts with. */
+  async #readSnapshot(table: AbiTable, range: UntypedRange): Promise<RowUpdate> {
+    const idOffset = encodeRowKey(table, [], false, this.abi).length;
+    const rows: IdentifiedRow[] = [];
+    const pinnedRange = { ...range };
+    for await (const page of this.#readPages(table, pinnedRange)) {
+      pinnedRange.height ??= page.height;
       for (const row of page.rows) {
-        const key = parseKeyParts(table, table.key.length === 1 ? [row.key] : row.key, true);
-        yield { key, value: parseRowValue(table, row) } as Row<A, Name>;
+        const rowKey = encodeRowKey(table, parseRowKey(table, row), true, this.abi);
+        rows.push({ ...row, id: hex.encode(rowKey.subarray(idOffset)) });
       }
-      remainingCount -= page.rows.length;
-      cursor = page.next_cursor;
+    }
+    if (range.reverse) rows.reverse();
+    const incarnation = this.#transport.getIncarnation();
+    return { height: pinnedRange.height ?? 0, incarnation, is_snapshot: true, rows, removed: [] };
+  }
+
+  /** `range.height` is read again for each page. */
+  async *#readPages(table: AbiTable, range: UntypedRange): AsyncGenerator<RowPage> {
+    const { prefix = [], after, limit = Infinity, reverse = false } = range;
+    const prefixText = formatKeyParts(table, parseKeyParts(table, prefix, false));
+    let cursor = after === undefined ? undefined : hex.encode(encodeRowKey(table, after, true, this.abi));
+    const prefixHex = hex.encode(encodeRowKey(table, prefix, false, this.abi));
+    // A node refuses a cursor outside the prefix. Such a key precedes or follows all of its rows.
+    if (cursor && !cursor.startsWith(prefixHex)) {
+      if (cursor < prefixHex === reverse) return;
+      cursor = undefined;
+    }
+    let incarnation: number | undefined;
+    for (let remainingCount = limit; remainingCount > 0;) {
+      const { height } = range;
+      const query = { prefix: prefixText, cursor, limit: Math.min(remainingCount, MAX_PAGE_SIZE), height };
+      const page: RowPage = await this.#transport.requestAnyNode(
+        { path: this.#getRowsPath(table), query: { ...query, reverse: reverse || undefined } },
+        { isOrdered: height === undefined },
+      );
+      // A recovery gives the height to another block.
+      incarnation ??= this.#transport.getIncarnation();
+      if (height !== undefined && incarnation !== this.#transport.getIncarnation())
+        throw createBranchError(height);
+      yield page;
+      if (page.next_cursor === null) return;
+      [cursor, remainingCount] = [page.next_cursor, remainingCount - page.rows.length];
     }
   }
 
-  async #requestRow(table: AbiTable, key: unknown, proof: boolean) {
+  async #requestRow(table: AbiTable, key: unknown, proof: boolean, height?: number) {
     type RowResponse = Partial<JsonRow> & { height: number; proof: Proof };
     const path = `${this.#getRowsPath(table)}/${encodeURIComponent(formatKeyParts(table, parseKeyParts(table, key, true)))}`;
     try {
       return await this.#transport.requestAnyNode<RowResponse>(
-        { path, query: { proof } },
-        { isOrdered: !proof },
+        { path, query: { proof, height } },
+        { isOrdered: !proof && height === undefined },
       );
     } catch (error) {
       if (error instanceof ApiError && error.code === "unknown_row") return error.details as RowResponse;
@@ -265,6 +345,14 @@ function formatSorted(declaration: unknown): string {
       ? Object.fromEntries(Object.entries(value).sort(([left], [right]) => (left < right ? -1 : 1)))
       : value,
   );
+}
+
+function parseRow(table: AbiTable, row: JsonRow): { key: unknown; value: unknown } {
+  return { key: parseRowKey(table, row), value: parseRowValue(table, row) };
+}
+
+function parseRowKey(table: AbiTable, { key }: JsonRow): unknown[] {
+  return parseKeyParts(table, table.key.length === 1 ? [key] : key, true);
 }
 
 function parseRowValue(table: AbiTable, { value, value_hex }: Partial<JsonRow>): unknown {

@@ -5,7 +5,16 @@ export { formatJson, isName, parseValue } from "./abi/parse.js";
 export type { Abi, AbiField, AbiTable, AbiType, AbiValue, AbiVariant } from "./abi/schema.js";
 export { computeUsage, createAddKeyAction, createRemoveKeyAction, createSetKeysAction } from "./account.js";
 export { Client, type SessionOptions } from "./client.js";
-export type { ActionArgs, ActionResult, Contract, EventData, Row, RowRange, RowValue } from "./contract.js";
+export type {
+  ActionArgs,
+  ActionResult,
+  Contract,
+  EventData,
+  Row,
+  RowQuery,
+  RowRange,
+  RowValue,
+} from "./contract.js";
 export * from "./errors.js";
 export { formatPublicKey, parsePublicKey, SecretKey, type Signer, type SigningKey } from "./keys.js";
 export type { HistoryFilter, PageOptions } from "./history.js";
@@ -14,8 +23,9 @@ export type { PendingTransaction, TransactionWatcher } from "./outbox/watcher.js
 export type { SendOptions } from "./planner.js";
 export { type StateRootSource, verifyAccountProof, verifyRowProof } from "./proof.js";
 export { type CallScope, includesEntry, listScopeContracts, listScopeEntries } from "./scope.js";
+export type { RowView } from "./row-watch.js";
 export type { WebSocketConstructor } from "./socket.js";
 export type { ReceiptFilter, SubscriptionOptions } from "./subscription.js";
 export type { TopicValue } from "./topics.js";
 export { decodeTransaction, signTransaction, type Transaction } from "./transaction.js";
-export type { ClientOptions, Freshness } from "./transport.js";
+export type { ClientOptions, Freshness, ReadHeight } from "./transport.js";

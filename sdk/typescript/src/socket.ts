@@ -3,6 +3,7 @@
 import { ApiError, MeterchainError } from "./errors.js";
 import type { BlockSummary, ErrorBody, NodeResult } from "./models.js";
 import type { NodeUrl, QueryParameters } from "./node-url.js";
+import type { RowUpdate } from "./row-watch.js";
 import { startTimer } from "./timers.js";
 
 /** These four are fractions of the response timeout. A result or a block normally arrives within the first. */
@@ -50,13 +51,17 @@ type ServerMessage =
   | ({ type: "result"; id: string | null } & NodeResult)
   | ({ type: "subscribed" } & Position)
   | { type: "block"; subscription: number; block: BlockSummary }
+  | ({ type: "rows"; subscription: number } & RowUpdate)
+  | { type: "rows_paused"; subscription: number; error: ErrorBody }
   | { type: "unsubscribed"; subscription: number; error?: ErrorBody }
   | { type: "closing"; error: ErrorBody };
 
 export type SubscriptionItem = BlockSummary | Progress;
+/** An error is the reason of a pause. */
+type RowItem = RowUpdate | Progress | ApiError;
 
 interface Subscription {
-  items: SubscriptionItem[];
+  items: (SubscriptionItem | RowItem)[];
   expectsEveryBlock: boolean;
   hasEnded: boolean;
   error?: MeterchainError | undefined;
@@ -67,7 +72,7 @@ export interface SocketOptions {
   getResponseTimeoutMs: () => number;
   /** How long the connection stays open without a transaction or a subscription. */
   idleTimeoutMs: number;
-  /** Called for each result and block. */
+  /** Called for each result, block and update of rows. */
   onProgress: () => void;
   /** Called once. `error` is undefined if the client has no use for the connection. */
   onClose: (error: MeterchainError | undefined) => void;
@@ -79,6 +84,8 @@ export class NodeSocket {
   readonly opening: Promise<string | undefined>;
   /** From the handshake. A node restarts when its incarnation changes. */
   incarnation = 0;
+  /** False for a node of release 0.4.0, which would close the connection. */
+  hasRowSubscriptions = false;
   /** Set if the node has ended the connection. It stays up after a `dismissal`, for staleness or a limit. */
   remoteCloseReason: "drain" | "dismissal" | "failure" | undefined;
   readonly #socket: WebSocketLike;
@@ -116,6 +123,12 @@ export class NodeSocket {
     return this.#closeError !== undefined;
   }
 
+  /** Keeps the node from judging later submissions by, or starting later rows from, a state below `height`. */
+  requireHeight(height: number): void {
+    if (height > this.#minimumHeight && !this.isClosed) this.#sendJson({ type: "set_min_height", height });
+    this.#minimumHeight = Math.max(this.#minimumHeight, height);
+  }
+
   /** Sends a transaction. Returns its result, or undefined after `timeoutMs`. Throws if the connection fails. */
   async submitTransaction(
     id: string,
@@ -124,9 +137,7 @@ export class NodeSocket {
     timeoutMs: number,
   ): Promise<NodeResult | undefined> {
     this.#checkOpen();
-    if (minimumHeight > this.#minimumHeight)
-      this.#sendJson({ type: "set_min_height", height: minimumHeight });
-    this.#minimumHeight = Math.max(this.#minimumHeight, minimumHeight);
+    this.requireHeight(minimumHeight);
     const result = await new Promise<NodeResult | undefined>((resolve) => {
       const notify = (result?: NodeResult) => {
         clearTimeout(timer);
@@ -145,23 +156,33 @@ export class NodeSocket {
   }
 
   /** Yields the items of one subscription. It ends after `to_height`, and if the consumer falls far behind. */
-  async *subscribe(
-    request: QueryParameters,
+  subscribe(request: QueryParameters, signal: AbortSignal | undefined): AsyncGenerator<SubscriptionItem> {
+    return this.#readSubscription({ ...request, type: "subscribe" }, !request.skip_empty, signal);
+  }
+
+  /** Like {@link subscribe}, for rows. */
+  subscribeRows(request: object, signal: AbortSignal | undefined): AsyncGenerator<RowItem> {
+    return this.#readSubscription({ ...request, type: "subscribe_rows" }, false, signal);
+  }
+
+  async *#readSubscription<Item>(
+    request: object,
+    expectsEveryBlock: boolean,
     signal: AbortSignal | undefined,
-  ): AsyncGenerator<SubscriptionItem> {
+  ): AsyncGenerator<Item> {
     this.#checkOpen();
     const number = ++this.#subscriptionCount;
-    const subscription: Subscription = { items: [], expectsEveryBlock: !request.skip_empty, hasEnded: false };
+    const subscription: Subscription = { items: [], expectsEveryBlock, hasEnded: false };
     const handleAbort = () => this.#endSubscription(number, { notifiesNode: true });
     this.#subscriptions.set(number, subscription);
     signal?.addEventListener("abort", handleAbort);
     try {
-      this.#sendJson({ ...request, type: "subscribe", subscription: number });
+      this.#sendJson({ ...request, subscription: number });
       this.#advanceProbe();
       for (;;) {
         signal?.throwIfAborted();
         const item = subscription.items.shift();
-        if (item) yield item;
+        if (item) yield item as Item;
         else if (subscription.error) throw subscription.error;
         else if (subscription.hasEnded) return;
         else await new Promise<void>((resolve) => (subscription.wakeReader = resolve));
@@ -208,7 +229,12 @@ export class NodeSocket {
     // Any message proves that the node answers, but a refusal does not prove that it follows the chain.
     const wasProbing = this.#isProbing;
     this.#isProbing = false;
-    if (wasProbing || message.type === "status" || message.type === "block") this.#restartTimer();
+    if (
+      wasProbing ||
+      ["status", "block"].includes(message.type) ||
+      (message.type === "rows" && !this.#expectsMessage())
+    )
+      this.#restartTimer();
     if (message.type === "subscribed") this.#queueItem(message.subscription, message);
     if (message.type === "status") this.#receiveStatus(message);
     else if (message.type === "result") {
@@ -217,6 +243,11 @@ export class NodeSocket {
     } else if (message.type === "block") {
       this.#recordProgress(message.block.height);
       this.#queueItem(message.subscription, message.block);
+    } else if (message.type === "rows") {
+      this.#recordProgress(message.height);
+      this.#queueItem(message.subscription, message);
+    } else if (message.type === "rows_paused") {
+      this.#queueItem(message.subscription, new ApiError(message.error));
     } else if (message.type === "unsubscribed") {
       // Without an error, the node has sent the last block of the range.
       if (!message.error) this.#queueItem(message.subscription, { next_height: Number.MAX_SAFE_INTEGER });
@@ -230,14 +261,15 @@ export class NodeSocket {
 
   #receiveStatus({
     chain_id,
-    incarnation = 0,
+    incarnation,
     height,
     age_ms,
     is_connected,
     subscriptions,
   }: ServerMessage & { type: "status" }): void {
     this.#minimumHeight = Math.max(this.#minimumHeight, height);
-    this.incarnation = incarnation;
+    this.incarnation = incarnation ?? 0;
+    this.hasRowSubscriptions = incarnation !== undefined;
     for (const position of subscriptions) this.#queueItem(position.subscription, position);
     if (this.#handshakeMs === undefined) {
       this.#handshakeMs = performance.now() - this.#startTime;
@@ -257,7 +289,7 @@ export class NodeSocket {
     this.#options.onProgress();
   }
 
-  #queueItem(number: number, item: SubscriptionItem): void {
+  #queueItem(number: number, item: SubscriptionItem | RowItem): void {
     const subscription = this.#subscriptions.get(number);
     if (!subscription) return;
     if (subscription.items.push(item) >= MAX_QUEUED_BLOCK_COUNT)

@@ -19,6 +19,7 @@ const NODE_SPECIFIC_CODES = [
   "node_behind",
   "node_stale",
   "history_unavailable",
+  "state_unavailable",
   "internal_error",
 ];
 
@@ -44,6 +45,11 @@ export interface ClientOptions {
   WebSocket?: WebSocketConstructor | null;
   /** How long an unused WebSocket stays open. The default is `Infinity` in a page, and elsewhere 2,000, so that a process can exit. */
   idleTimeoutMs?: number;
+}
+
+export interface ReadHeight {
+  /** Reads the state after this block, so that several reads agree. Nodes keep the last ten minutes. */
+  height?: number | undefined;
 }
 
 export interface ApiRequest {
@@ -374,7 +380,7 @@ export function isNodeSpecific(error: unknown): error is MeterchainError {
 
 /** Returns whether the same node will give this error again. */
 export function isPermanent({ code }: MeterchainError): boolean {
-  return code === "history_unavailable" || code === "wrong_chain";
+  return ["history_unavailable", "state_unavailable", "wrong_chain"].includes(code);
 }
 
 /** An answer from a current node of the right chain explains a failure best. */

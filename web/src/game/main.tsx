@@ -19,10 +19,16 @@ import { useTask } from "./task.js";
 
 const KEPT_KEY_MESSAGE =
   "You are signed out. The session key could not be removed, and expires within an hour.";
+/** The contract of a chain from before release 0.5.0 lacks these. */
+const OPTIONAL_DECLARATIONS = ["claim_coins", "ranked_raid", "ranked_damage", "leaderboard"];
 
 function loadGame() {
-  // The contract of a chain from before release 0.5.0 lacks this action.
-  const requiredAbi = { ...abi, actions: abi.actions.filter(({ name }) => name !== "claim_coins") };
+  const isRequired = ({ name }: { name: string }) => !OPTIONAL_DECLARATIONS.includes(name);
+  const requiredAbi = {
+    ...abi,
+    actions: abi.actions.filter(isRequired),
+    tables: abi.tables.filter(isRequired),
+  };
   return Promise.all([
     client.getChain(),
     client.loadContract(CONTRACT_NAME, requiredAbi as unknown as typeof abi),

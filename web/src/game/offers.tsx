@@ -17,9 +17,10 @@ const PENDING_MESSAGES = new Map([
   ["buy_chest", "Your purchase is pending."],
   ["open_chest", "Opening your chest is pending."],
   ["claim_coins", "Your claim is pending."],
+  ["ranked_raid", "Your attack is pending."],
 ]);
 
-interface OfferProps {
+export interface OfferProps {
   chain: ChainInfo;
   account: Account;
   purchases: ReturnType<typeof usePurchases>;
@@ -117,7 +118,7 @@ interface OfferDisplayProps extends OfferProps {
   children: ComponentChildren;
 }
 
-function Offer({
+export function Offer({
   chain,
   account,
   purchases,

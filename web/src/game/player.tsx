@@ -9,6 +9,7 @@ import { BANNED_MESSAGE, isRestrictionError, PAUSED_MESSAGE } from "./messages.j
 import { ChestOffer, PackOffer } from "./offers.js";
 import { OwedPayouts } from "./owed-payouts.js";
 import { type Purchase, usePurchases } from "./purchases.js";
+import { BossOffer, Leaderboard } from "./raid.js";
 import { checkKeyStatus, type GameContext } from "./session.js";
 import { ApprovalRequest } from "./sign-in.js";
 
@@ -24,6 +25,7 @@ const INVENTORY_PAGE_SIZE = 30n;
 /** For the actions that give no items. */
 const RESULT_TITLES = new Map([
   ["buy_chest", "The chest is paid for"],
+  ["ranked_raid", "You have hit the boss"],
   ["claim_coins", "You have the coins for a chest"],
 ]);
 
@@ -100,6 +102,7 @@ export function PlayerView({ arcade, chain, session, isLive }: GameContext & { i
     purchases.pendingActions.length === 0 &&
     !query.error &&
     (purchases.isBusy || query.data?.purchase !== latestPurchase);
+  const hasAction = (action: string) => arcade.abi.actions.some(({ name }) => name === action);
   return (
     <QueryResult query={query}>
       {({ account, restriction, coinCount, chest, inventory, keyStatus, purchase }) => {
@@ -128,11 +131,15 @@ export function PlayerView({ arcade, chain, session, isLive }: GameContext & { i
               <ChestOffer
                 {...offerProps}
                 revealHeight={chest?.reveal_height}
-                canClaimCoins={
-                  coinCount === undefined && arcade.abi.actions.some(({ name }) => name === "claim_coins")
-                }
+                canClaimCoins={coinCount === undefined && hasAction("claim_coins")}
               />
             </div>
+            {hasAction("ranked_raid") && (
+              <div class="columns">
+                <BossOffer {...offerProps} arcade={arcade} />
+                <Leaderboard arcade={arcade} account={account.name} />
+              </div>
+            )}
             {purchase && <ResultPanel key={purchase.receipt.id} arcade={arcade} {...purchase} />}
             <OwedPayouts
               key={`owed ${purchase?.receipt.failed_calls ? purchase.receipt.id : ""}`}

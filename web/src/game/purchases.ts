@@ -9,15 +9,22 @@ import { CONTRACT_NAME, type GameContext, isStored } from "./session.js";
 import { useTask } from "./task.js";
 
 export const PACK_SIZE = 5;
+export const BOSS_NUMBER = 0;
 /** The default of Windows and macOS. A click that follows another within it is ignored. */
 const DOUBLE_CLICK_MS = 500;
 
-export type GameAction = "open_pack" | "buy_chest" | "open_chest" | "claim_coins";
+export type GameAction = "open_pack" | "buy_chest" | "open_chest" | "claim_coins" | "ranked_raid";
 
 export interface Purchase {
   receipt: Receipt;
   /** From the click, if that was in this page. */
   latencyMs: number | undefined;
+}
+
+function createAction(arcade: GameContext["arcade"], action: GameAction) {
+  if (action === "open_pack") return arcade.createAction(action, { count: PACK_SIZE });
+  if (action === "ranked_raid") return arcade.createAction(action, { boss: BOSS_NUMBER });
+  return arcade.createAction(action, {});
 }
 
 export function usePurchases({ chain, arcade, session }: GameContext) {
@@ -62,12 +69,7 @@ export function usePurchases({ chain, arcade, session }: GameContext) {
       startTimeRef.current = timeStamp;
       try {
         if (!(await isStored(chain, session))) return;
-        await client.sendAction(
-          session,
-          action === "open_pack"
-            ? arcade.createAction(action, { count: PACK_SIZE })
-            : arcade.createAction(action, {}),
-        );
+        await client.sendAction(session, createAction(arcade, action));
       } catch (error) {
         // The watcher keeps that transaction pending, and reports its outcome.
         if (error instanceof UnknownOutcomeError) return;

@@ -34,14 +34,14 @@ pub fn start_catch_up(feed: Arc<Feed>, mut loaded: Option<LoadedRows>) {
     feed.set_current(false);
     tokio::spawn(async move {
         while let Some(owner) = feed.get_owner() {
-            let _ = (owner.context.rows.updater.block.subscribe())
-                .wait_for(Option::is_some)
-                .await;
-            owner
-                .context
-                .connections
-                .wait_for_room(Resource::Bytes)
-                .await;
+            let context = &owner.context;
+            // An older block can lack a table that the client has seen deployed.
+            (context
+                .rows
+                .updater
+                .wait_for_head(context.source.get_head()))
+            .await;
+            context.connections.wait_for_room(Resource::Bytes).await;
             let job_feed = feed.clone();
             let job = move |owner: &Caller| advance_feed(&owner.context, &job_feed, loaded.clone());
             loaded = (owner.run_subscription_read(None, job).await).unwrap_or_else(|error| {

@@ -125,6 +125,20 @@ impl Updater {
         is_latest
     }
 
+    /// Returns once the latest block is that of `head`, or a later one.
+    pub async fn wait_for_head(&self, head: Arc<FinalHead>) {
+        let position = Position {
+            incarnation: head.get_incarnation(),
+            height: head.chain_state.header.height,
+        };
+        let expected = (head.generation, position);
+        drop(head);
+        let has_reached = |block: &Arc<BlockState>| (block.generation, block.position) >= expected;
+        let _ = (self.block.subscribe())
+            .wait_for(|block| block.as_ref().is_some_and(has_reached))
+            .await;
+    }
+
     pub fn close_feed(&self, feed: Arc<Feed>) {
         self.closed_feeds.lock().push(feed);
     }

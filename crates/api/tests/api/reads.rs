@@ -90,6 +90,9 @@ fn rows_are_paged_by_prefix_in_key_order() {
         let path = "/v1/contracts/arcade/tables/items/rows";
         let rows = collect_pages(&server, &format!("{path}?prefix=player1&limit=4"), "rows").await;
         assert_eq!(rows, Vec::from_iter((0..12).map(create_row)));
+        let reverse_path = format!("{path}?prefix=player1&limit=5&reverse=true");
+        let rows = collect_pages(&server, &reverse_path, "rows").await;
+        assert_eq!(rows, Vec::from_iter((0..12).rev().map(create_row)));
         assert_eq!(
             collect_pages(&server, &format!("{path}?limit=5"), "rows")
                 .await

@@ -4,7 +4,7 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use meterchain_abi::{Index, Table};
 use meterchain_models::{Row, RowInfo, RowPage, schema};
-use meterchain_state::StateReader;
+use meterchain_state::{ScanOrder, StateReader};
 use meterchain_types::{Name, state_key};
 use serde::Deserialize;
 use serde_json::json;
@@ -94,6 +94,8 @@ pub struct RowRange {
     /// The `next_cursor` of the previous page.
     #[param(value_type = Option<schema::Hex>)]
     cursor: Option<String>,
+    /// List the rows from the greatest key down.
+    reverse: Option<bool>,
     #[serde(default)]
     #[param(value_type = Option<u32>, minimum = 1, maximum = 1000)]
     limit: PageLimit,
@@ -135,8 +137,13 @@ pub async fn list_rows(
         if after.as_ref().is_some_and(|key| !key.starts_with(&prefix)) {
             return Err(ApiError::invalid_cursor());
         }
+        let order = match range.reverse {
+            Some(true) => ScanOrder::Descending,
+            _ => ScanOrder::Ascending,
+        };
         // One entry more than the limit shows whether another page follows.
-        let entries = read_pinned!(scope, pinned, |state| state.scan(
+        let entries = read_pinned!(scope, pinned, |state| state.scan_in_order(
+            order,
             &prefix,
             after.as_deref(),
             range.limit.0 + 1
