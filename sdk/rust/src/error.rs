@@ -30,6 +30,8 @@ pub enum SdkError {
     IndexIncomplete = 4_000_000_007,
     /// An index's function used something besides its row, such as another row or the time.
     ImpureIndexFunction = 4_000_000_008,
+    /// An account or a contract called an action that only runs as a scheduled call.
+    NotScheduled = 4_000_000_009,
 }
 
 /// Fails the transaction with `error`. Its writes are dropped, and the sender is billed.

@@ -63,6 +63,11 @@ declare_imports! {
         prefix: *const u8, prefix_len: usize, before: *const u8, before_len: isize,
         output: *mut u8, capacity: usize
     ) -> isize;
+    // Protocol version 5.
+    unsafe fn schedule_call(
+        action: *const u8, action_len: usize, key: u64, slot: u64, args: *const u8, args_len: usize
+    );
+    unsafe fn cancel_scheduled_call(action: *const u8, action_len: usize, key: u64) -> u32;
 }
 
 /// Results up to this length are read on the stack, with one host call.

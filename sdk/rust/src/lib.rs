@@ -52,6 +52,7 @@ mod random;
 #[cfg(target_arch = "wasm32")]
 mod runtime;
 mod scan;
+mod schedule;
 mod store;
 mod table;
 #[cfg(not(target_arch = "wasm32"))]
@@ -76,6 +77,7 @@ pub use name::Name;
 pub use random::{
     Generator, Random, RevealStatus, RevealTicket, SeededGenerator, get_block_seed, reserve_fuel,
 };
+pub use schedule::require_scheduled_call;
 pub use table::{AnyTable, MissingTableAttribute, Rows, Table};
 
 #[doc(hidden)]
@@ -96,6 +98,7 @@ pub mod prelude {
         Call, ContractError, Data, Event, Generator, Index, IndexedTable, Name, OrOverflow, Random,
         RevealStatus, RevealTicket, SeededGenerator, Table, abort, action, compute_sha256,
         get_caller, get_contract, get_cpu_us, get_direct_sender, get_height, get_sender, get_slot,
-        get_time_us, has_account, log, reserve_fuel, table, verify_ed25519, view,
+        get_time_us, has_account, log, require_scheduled_call, reserve_fuel, table, verify_ed25519,
+        view,
     };
 }

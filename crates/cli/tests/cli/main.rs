@@ -36,6 +36,7 @@ mod recovery;
 mod relay_port;
 mod row_evolution;
 mod s3_server;
+mod season;
 mod snapshot_sync;
 mod support;
 mod tls;

@@ -10,7 +10,7 @@ use super::protocol::{
     self, Deployment, Envelope, LeadingCall, RequestKind, Row, Script, Transaction, read_frame,
     write_frame,
 };
-use super::{CallList, Receipt, SigningKey};
+use super::{CallList, Receipt, ScheduledAttempt, SigningKey};
 use crate::key::encode_row_key;
 use crate::{AnyTable, Call, Data, Key, Name};
 
@@ -209,7 +209,7 @@ impl TestChain {
         receipt
     }
 
-    /// Reports unfair draws in [`Receipt::warnings`] instead of panicking.
+    /// Reports unfair draws in [`Receipt::warnings`], and returns failed scheduled calls, instead of panicking.
     pub fn allow_warnings(&mut self) {
         self.allows_warnings = true;
     }
@@ -251,10 +251,50 @@ impl TestChain {
         self.time_us = time_us;
     }
 
-    /// Advances the height by `block_count`, and the time by 500 ms for each block.
-    pub fn advance_blocks(&mut self, block_count: u64) {
+    /// Advances the height by `block_count`, and the time by 500 ms for each block. Each of these blocks
+    /// runs the scheduled calls that are due. Returns their attempts in order.
+    ///
+    /// # Panics
+    /// If one fails, unless [`allow_warnings`](Self::allow_warnings) was called.
+    #[track_caller]
+    pub fn advance_blocks(&mut self, block_count: u64) -> Vec<ScheduledAttempt> {
+        let blocks = protocol::Blocks {
+            height: self.height,
+            time_us: self.time_us,
+            seed: self.seed,
+            count: block_count,
+        };
         self.height += block_count;
         self.time_us += block_count * SLOT_DURATION_US;
+        let executions: Vec<_> = self.send_request(RequestKind::RunScheduledCalls, &blocks);
+        let attempts = Vec::from_iter(executions.into_iter().map(ScheduledAttempt::from_execution));
+        if !self.allows_warnings {
+            attempts.iter().for_each(ScheduledAttempt::assert_executed);
+        }
+        attempts
+    }
+
+    /// Returns the slot at which the selected contract's call of that action under `key` is due, if it
+    /// is pending. The arguments of `call` do not matter.
+    pub fn get_due_slot<R: Data>(&mut self, call: Call<R>, key: u64) -> Option<u64> {
+        let id = protocol::ScheduledCallId {
+            contract: self.contract,
+            action: Name::new(call.action),
+            key,
+        };
+        self.send_request(RequestKind::GetDueSlot, &id)
+    }
+
+    /// Pauses or resumes `contract`, as the operator's `contract pause` and `resume` do.
+    pub fn set_paused(&mut self, contract: &str, is_paused: bool) {
+        let contract = Name::new(contract);
+        self.send_request(
+            RequestKind::SetPaused,
+            &protocol::Pause {
+                contract,
+                is_paused,
+            },
+        )
     }
 
     /// Changes all block seeds and all draws that are not scripted.

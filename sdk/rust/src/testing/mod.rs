@@ -8,7 +8,9 @@ mod chain;
 #[doc(hidden)]
 pub mod protocol;
 mod receipt;
+mod scheduled_call;
 
 pub use calls::{CallList, SigningKey};
 pub use chain::TestChain;
 pub use receipt::{EmittedEvent, FailedCall, Outcome, Receipt, STACK_OVERFLOW_HINT};
+pub use scheduled_call::ScheduledAttempt;

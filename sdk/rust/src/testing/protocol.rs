@@ -42,6 +42,12 @@ pub enum RequestKind {
     GetDiagnostics,
     /// [`DrawLimit`]; the response is `()`.
     SetDrawLimit,
+    /// [`Blocks`]; the response is a `Vec` of [`ScheduledExecution`].
+    RunScheduledCalls,
+    /// [`ScheduledCallId`]; the response is the due slot, an `Option<u64>`.
+    GetDueSlot,
+    /// [`Pause`]; the response is `()`.
+    SetPaused,
     /// [`Envelope`], which applies to the next `Execute`; the response is `()`.
     SetEnvelope,
     /// `()`; the response is the `failed_call_index` of the latest transaction, an `Option<u8>`.
@@ -58,6 +64,36 @@ pub struct Deployment {
 pub struct DrawLimit {
     pub contract: Name,
     pub fuel: u64,
+}
+
+#[derive(Data)]
+pub struct Pause {
+    pub contract: Name,
+    pub is_paused: bool,
+}
+
+/// The `count` blocks after the one at `height` and `time_us`.
+#[derive(Data)]
+pub struct Blocks {
+    pub height: u64,
+    pub time_us: u64,
+    pub seed: u64,
+    pub count: u64,
+}
+
+#[derive(Data)]
+pub struct ScheduledCallId {
+    pub contract: Name,
+    pub action: Name,
+    pub key: u64,
+}
+
+#[derive(Data)]
+pub struct ScheduledExecution {
+    pub id: ScheduledCallId,
+    pub height: u64,
+    pub execution: Execution,
+    pub diagnostics: Diagnostics,
 }
 
 #[derive(Data)]

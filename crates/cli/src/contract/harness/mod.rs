@@ -39,6 +39,13 @@ pub fn serve_requests() -> anyhow::Result<()> {
                 read_frame::<()>(input)?;
                 write_frame(output, &sandbox.failed_call_index)
             }
+            RequestKind::RunScheduledCalls => {
+                write_frame(output, &sandbox.run_scheduled_calls(read_frame(input)?)?)
+            }
+            RequestKind::GetDueSlot => {
+                write_frame(output, &sandbox.get_due_slot(read_frame(input)?)?)
+            }
+            RequestKind::SetPaused => write_frame(output, &sandbox.set_paused(read_frame(input)?)?),
             RequestKind::GetDiagnostics => {
                 read_frame::<()>(input)?;
                 write_frame(output, &sandbox.diagnostics)

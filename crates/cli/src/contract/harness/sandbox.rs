@@ -1,13 +1,17 @@
 //! An in-memory state on which test transactions run through the node's own execution function.
 
+mod scheduled_calls;
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use meterchain_abi::{Abi, Index};
 use meterchain_chain::RecentHistory;
 use meterchain_chain::execution::{Environment, TransactionOutput, execute_transaction};
-use meterchain_chain::records::{ROW_OVERHEAD_BYTES, read_draw_limit, read_storage_usage};
+use meterchain_chain::records::{
+    ROW_OVERHEAD_BYTES, read_contract, read_draw_limit, read_storage_usage,
+};
 use meterchain_platform::WorkerPool;
 use meterchain_sdk::testing::{self, EmittedEvent, protocol};
 use meterchain_state::{State, StateReader};
@@ -109,6 +113,14 @@ impl Sandbox {
         self.write_values([(key, encode(&limit.fuel))])
     }
 
+    pub fn set_paused(&mut self, pause: protocol::Pause) -> Result<()> {
+        let contract = pause.contract.as_str().parse()?;
+        let mut record = read_contract(&self.state, &contract)?
+            .with_context(|| format!("the contract {contract} is not deployed"))?;
+        record.is_paused = pause.is_paused;
+        self.write_values([(state_key::contract(&contract), encode(&record))])
+    }
+
     pub fn create_account(&mut self, name: meterchain_sdk::Name) -> Result<()> {
         let key = state_key::account(&name.as_str().parse()?);
         self.write_values([(key, encode(&create_unlimited_account()))])
@@ -161,23 +173,16 @@ impl Sandbox {
         request: protocol::Transaction,
     ) -> Result<protocol::Execution> {
         let envelope = std::mem::take(&mut self.envelope);
-        for (contract, action) in std::mem::take(&mut self.pending_builds) {
-            self.build_indexes(contract, action, &request)?;
-        }
+        self.build_pending_indexes(request.height, request.time_us, request.seed)?;
         self.transaction_count += 1;
         self.envelope = envelope;
         self.execute_request(request)
     }
 
-    /// Does what `contract deploy` does, in the block of `next_request`.
-    fn build_indexes(
-        &mut self,
-        contract: Name,
-        action: Name,
-        next_request: &protocol::Transaction,
-    ) -> Result<()> {
-        let contract = meterchain_sdk::Name::new(contract.as_str());
-        loop {
+    /// Does what `contract deploy` does, in the block at `height`.
+    fn build_pending_indexes(&mut self, height: u64, time_us: u64, seed: u64) -> Result<()> {
+        while let Some(&(contract, action)) = self.pending_builds.first() {
+            let contract = meterchain_sdk::Name::new(contract.as_str());
             let execution = self.execute_request(protocol::Transaction {
                 sender: contract,
                 contract,
@@ -185,16 +190,19 @@ impl Sandbox {
                 args: encode(&BUILD_STEP_COUNT),
                 max_cpu_us: None,
                 script: protocol::Script::default(),
-                ..*next_request
+                height,
+                time_us,
+                seed,
             })?;
             if let Some(error) = execution.abort_name.or(execution.error_code) {
                 let logs = &self.diagnostics.logs;
                 bail!("building an index of {contract} failed with {error} {logs:?}");
             }
             if execution.return_value == encode(&true) {
-                return Ok(());
+                self.pending_builds.pop_first();
             }
         }
+        Ok(())
     }
 
     fn execute_request(&mut self, request: protocol::Transaction) -> Result<protocol::Execution> {

@@ -1,0 +1,111 @@
+//! Items that players buy from the game, and auctions of them that settle themselves.
+
+use meterchain_sdk::prelude::*;
+
+use crate::{Error, TOKEN, collect_coins, compute_deadline_us};
+
+pub const ITEM_PRICE: u64 = 10;
+/// An auction lasts at least this long after each bid.
+pub const EXTENSION_S: u32 = 2;
+
+#[derive(Data, Clone, Debug, PartialEq)]
+pub struct Auction {
+    pub seller: Name,
+    /// The seller until there is a bid.
+    pub bidder: Name,
+    pub amount: u64,
+    pub end_time_us: u64,
+}
+
+#[table]
+pub const ITEM_COUNT: Table<(), u64> = Table::new("item_count");
+
+/// The owner of each item that is not in an auction.
+#[table]
+pub const OWNERS: Table<u64, Name> = Table::new("owners");
+
+#[table]
+pub const AUCTIONS: Table<u64, Auction> = Table::new("auctions");
+
+#[derive(Event, Debug, PartialEq)]
+pub struct AuctionSettled {
+    #[topic]
+    pub seller: Name,
+    #[topic]
+    pub buyer: Name,
+    pub item_id: u64,
+    pub amount: u64,
+}
+
+/// Returns the item's id. Send it in one transaction with `token.approve` of the price, which then
+/// leaves no approval behind, whether or not the purchase succeeds.
+#[action]
+pub fn buy_item() -> u64 {
+    let buyer = get_direct_sender();
+    collect_coins(buyer, ITEM_PRICE);
+    let item_id = ITEM_COUNT.update(&(), |count| core::mem::replace(count, *count + 1));
+    OWNERS.set(&item_id, &buyer);
+    item_id
+}
+
+#[action]
+pub fn open_auction(item_id: u64, duration_s: u32) -> Result<(), Error> {
+    let seller = get_direct_sender();
+    if OWNERS.get(&item_id) != Some(seller) {
+        return Err(Error::NotOwner);
+    }
+    OWNERS.remove(&item_id);
+    let auction = Auction {
+        seller,
+        bidder: seller,
+        amount: 0,
+        end_time_us: compute_deadline_us(duration_s),
+    };
+    save_auction(item_id, &auction);
+    Ok(())
+}
+
+/// Holds `amount`, and refunds the previous bid.
+#[action]
+pub fn place_bid(item_id: u64, amount: u64) -> Result<(), Error> {
+    let bidder = get_direct_sender();
+    let previous = AUCTIONS.get(&item_id).ok_or(Error::UnknownAuction)?;
+    if get_time_us() >= previous.end_time_us {
+        return Err(Error::TooLate);
+    }
+    if amount <= previous.amount {
+        return Err(Error::BidTooLow);
+    }
+    collect_coins(bidder, amount);
+    token::transfer::call(previous.bidder, previous.amount).invoke(&TOKEN);
+    let auction = Auction {
+        bidder,
+        amount,
+        end_time_us: previous.end_time_us.max(compute_deadline_us(EXTENSION_S)),
+        ..previous
+    };
+    save_auction(item_id, &auction);
+    Ok(())
+}
+
+#[action]
+pub fn settle_auction(item_id: u64) -> Result<(), Error> {
+    require_scheduled_call();
+    let auction = AUCTIONS.get(&item_id).ok_or(Error::UnknownAuction)?;
+    AUCTIONS.remove(&item_id);
+    OWNERS.set(&item_id, &auction.bidder);
+    token::transfer::call(auction.seller, auction.amount).invoke(&TOKEN);
+    AuctionSettled {
+        seller: auction.seller,
+        buyer: auction.bidder,
+        item_id,
+        amount: auction.amount,
+    }
+    .emit();
+    Ok(())
+}
+
+fn save_auction(item_id: u64, auction: &Auction) {
+    AUCTIONS.set(&item_id, auction);
+    settle_auction::call(item_id).schedule_at_time(item_id, auction.end_time_us);
+}
