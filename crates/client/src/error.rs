@@ -95,7 +95,10 @@ impl ClientError {
     pub fn is_node_specific(&self) -> bool {
         match self {
             Self::Api { status, error } => {
-                *status >= 500 || error.retryable || self.is_data_unavailable()
+                *status >= 500
+                    || error.retryable
+                    || self.is_data_unavailable()
+                    || error.code == "admin_only"
             }
             _ => true,
         }

@@ -160,7 +160,7 @@ fn connected_players_keep_their_receipts_and_feeds_when_their_node_dies() {
     let start_height = devnet.get_height("p0");
     let bench = devnet.spawn_command(
         "bench --devnet net --targets followers --rate 50 --duration 8 --workload packs.toml \
-         --connections 20 --feeds --json",
+         --connections 20 --feeds --rows arcade/players/{account} arcade/bosses/0 --json",
     );
     devnet.wait_for_height("f0", start_height + 8);
     devnet.run_verb("kill f0");
@@ -173,4 +173,10 @@ fn connected_players_keep_their_receipts_and_feeds_when_their_node_dies() {
     );
     assert_eq!(report["feed"]["repeated_count"], 0, "{report}");
     assert_eq!(report["feed"]["gap_count"], 0, "{report}");
+    assert!(
+        report["rows"]["delivery_count"].as_u64() > Some(0),
+        "{report}"
+    );
+    assert_eq!(report["rows"]["repeated_count"], 0, "{report}");
+    assert_eq!(report["rows"]["gap_count"], 0, "{report}");
 }

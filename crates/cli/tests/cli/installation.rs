@@ -47,6 +47,10 @@ fn a_network_starts_from_public_parts_and_obeys_two_of_three_operator_keys() {
         let (name, address, [alpha, beta]) = (PRODUCERS[index], &addresses[index], &addresses);
         let options = format!("--name {name} --genesis genesis.json --key-file {name}.key --data-directory {name} --address {address} --peer alpha={alpha} beta={beta}");
         assert_eq!(workspace.run_json(&format!("config init --output {name}.toml {options}"))["notes"], json!([]));
+        let path = format!("{name}.toml");
+        let mut config = meterchain_server::load_config(&workspace.get_path(&path)).unwrap();
+        config.api.public_raw_blocks = (name == "beta").then_some(true);
+        workspace.write_file(&path, toml::to_string(&config).unwrap());
         workspace.run_json(&format!("chain create --config {name}.toml"));
         workspace.spawn_command(&format!("node --config {name}.toml"))
     });
@@ -116,6 +120,11 @@ fn a_network_starts_from_public_parts_and_obeys_two_of_three_operator_keys() {
         run_online("epoch show", "").parse_json()["parameters"]["deployment_delay_slots"] == 77
     });
     run_online("verify --genesis genesis.json", "").expect_success();
+    (workspace.run_command(&format!(
+        "verify --genesis genesis.json --url {}",
+        addresses[0]
+    )))
+    .expect_failure("api.public_raw_blocks");
     for node in nodes {
         node.send_signal(Signal::TERM);
         node.wait_for_exit().expect_success();

@@ -1,7 +1,5 @@
 # A flood over many connections limits the other players at its address
 
-Status: open.
-
 **Found by** earlier reviews of player connections and of fair shares.
 
 **Cause.** An address has a reserve for its light connections, and thousands of light connections use it up.
@@ -12,4 +10,8 @@ requests refused. No rule can spare that player, so none was built. Reads and si
 that many players. A reserve for each connection would give the address an unlimited rate. Other addresses keep
 their share.
 
-**Test.** `known_issue_flood_over_many_connections_spares_a_player_at_its_address`.
+**Fix.** A socket authenticates with a key of an account, and can carry reads and simulations. The accounts at an address divide
+a second rate equally ([account limits](../../../decisions/api/account-limits.md)). An anonymous player still looks like the flood.
+
+**Tests.** `flood_over_many_connections_spares_a_player_at_its_address`, whose player now has an account, and
+`player_connects_plays_and_reads_at_an_address_that_is_over_its_rate`.
