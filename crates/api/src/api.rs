@@ -2,17 +2,21 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use meterchain_chain::ChainState;
 use meterchain_storage::TopicSource;
-use meterchain_types::{Block, FinalBlock};
+use meterchain_types::{FinalBlock, TransactionId};
 use tokio::net::TcpListener;
 
 use crate::config::ApiConfig;
 use crate::context::Context;
 use crate::health::SyncReport;
+use crate::link::ProvenBlock;
+use crate::queries::indexed_block::IndexedBlock;
 use crate::queries::topic_source::HeadTopics;
 use crate::services::Services;
+use crate::upstream::{GatewayServices, RemoteHead};
 
 /// The HTTP interface of one node. Clones share it.
 #[derive(Clone)]
@@ -21,12 +25,18 @@ pub struct Api(Arc<Context>);
 impl Api {
     /// Creates an API that answers from `chain_state` and is not ready.
     pub fn new(config: ApiConfig, services: Services, chain_state: ChainState) -> Self {
-        Self(Arc::new(Context::new(config, services, chain_state)))
+        Self(Arc::new(Context::for_node(config, services, chain_state)))
+    }
+
+    /// Creates the API of a gateway, which is not ready.
+    pub fn for_gateway(config: ApiConfig, services: GatewayServices, head: RemoteHead) -> Self {
+        Self(Arc::new(Context::for_gateway(config, services, head)))
     }
 
     /// Makes `block` and the state after it visible. The block must already be in the history.
     pub fn publish_final(&self, block: &FinalBlock, chain_state: &ChainState) {
-        self.0.source.publish_final(block, chain_state);
+        let blocks = vec![IndexedBlock::from_final(block)];
+        (self.0.source).publish_final(blocks, chain_state.clone().into(), None);
         self.0.notify_head_change();
     }
 
@@ -38,7 +48,35 @@ impl Api {
     }
 
     /// Takes a block that is proven final and may not be applied yet. Sockets get its receipts at once.
-    pub fn publish_certified(&self, block: &Block) {
+    pub fn publish_certified(&self, block: &FinalBlock) {
+        self.queue_certified_block(IndexedBlock::from_final(block));
+    }
+
+    /// Like [`Self::publish_certified`], on a gateway.
+    pub fn publish_certified_part(&self, block: &ProvenBlock) {
+        self.queue_certified_block(IndexedBlock::from_part(block));
+    }
+
+    /// Like [`Self::publish_final`], on a gateway. `blocks` lead to `head`, whose `age` and `report`
+    /// are the follower's.
+    pub fn publish_remote_head(
+        &self,
+        blocks: &[ProvenBlock],
+        head: RemoteHead,
+        age: Duration,
+        report: SyncReport,
+    ) {
+        let blocks = blocks.iter().map(IndexedBlock::from_part).collect();
+        (self.0.source).publish_final(blocks, head.into(), Some((age, report)));
+        self.0.notify_head_change();
+    }
+
+    /// Returns whether a client waits for the transaction `id`.
+    pub fn is_watched(&self, id: &TransactionId) -> bool {
+        self.0.delivery.is_watched(id)
+    }
+
+    fn queue_certified_block(&self, block: IndexedBlock) {
         let applied_height = self.0.source.get_head().chain_state.header.height;
         (self.0.delivery).queue_certified_block(block, applied_height);
         self.0.wake_moderator.end_pause();

@@ -8,7 +8,9 @@ use tokio::time::sleep;
 
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::limits::{Connection, Flow};
+use crate::limits::Connection;
+use crate::queries::indexed_block::IndexedBlock;
+use crate::queries::postings::FilterField;
 
 /// Two slots, which covers the usual difference between two nodes.
 pub const MIN_HEIGHT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -39,17 +41,41 @@ impl Caller {
         height: Option<u64>,
         read: impl Fn(&Self) -> ApiResult<T> + Clone + Send + 'static,
     ) -> ApiResult<T> {
-        let flow = Flow::new(self.client, "stream", self.connection.id);
+        let flow = self
+            .connection
+            .create_flow(self.client, "stream", self.connection.id);
         loop {
             let (context, caller, read) = (&self.context, self.clone(), read.clone());
             let pool = context
                 .select_read_pool(height.is_some_and(|height| context.source.is_archived(height)));
             match pool.run_job(flow, move || read(&caller)).await {
-                Err(error) if error.is_overloaded() => {}
+                Err(error) if error.is_overloaded() || error.is_upstream_unavailable() => {}
                 result => return result,
             }
             sleep(OVERLOAD_RETRY_DELAY).await;
         }
+    }
+
+    /// Returns the delivered block at `height`, indexed by `field`. Concurrent calls share one read.
+    pub async fn load_stored_block(
+        &self,
+        height: u64,
+        field: Option<FilterField>,
+    ) -> ApiResult<Arc<IndexedBlock>> {
+        // A certified block that has left the cache is readable again once it is applied.
+        self.context.source.wait_for_height(height).await;
+        let read = move |Caller { context, .. }: &Caller| {
+            let block = context.source.load_delivered_block(height)?;
+            if let Some(field) = field {
+                context.source.get_postings(&block, field)?;
+            }
+            Ok(block)
+        };
+        let load = || self.run_subscription_read(Some(height), read);
+        self.context
+            .block_loader
+            .share_load(height, field, load)
+            .await
     }
 
     /// Fails if the caller must move to another node.

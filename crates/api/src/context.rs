@@ -5,17 +5,22 @@ use std::time::{Duration, Instant};
 
 use axum::http::HeaderValue;
 use meterchain_chain::ChainState;
-use meterchain_types::{Hash, TransactionId};
+use meterchain_mempool::MempoolConfig;
+use meterchain_types::{Hash, Lineage, TransactionId};
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::config::ApiConfig;
 use crate::delivery::Delivery;
 use crate::error::{ApiError, ApiResult};
+use crate::http::gateway_routing::ResponseCache;
 use crate::limits::{ClientRateLimiter, ConnectionTable, FairPool, RefusalBudget, WakeModerator};
+use crate::link::RetainedStates;
 use crate::queries::block_loader::BlockLoader;
-use crate::queries::state_source::StateSource;
+use crate::queries::head_state::HeadState;
+use crate::queries::state_source::{BlockOrigin, StateSource};
 use crate::rows::RowHub;
 use crate::services::Services;
+use crate::upstream::{GatewayServices, RemoteHead};
 
 const READ_QUEUE_LENGTH: usize = 4_096;
 const ARCHIVE_THREAD_COUNT: usize = 4;
@@ -28,6 +33,12 @@ pub(crate) struct Context {
     pub config: ApiConfig,
     /// `None` on a gateway.
     services: Option<Services>,
+    /// Present only on a gateway.
+    pub gateway: Option<GatewayServices>,
+    /// A gateway's answers from its head.
+    pub responses: ResponseCache,
+    /// A follower's states for its gateways.
+    pub retained_states: RetainedStates,
     pub chain_id: Hash,
     /// See [`Services::is_devnet`].
     pub is_devnet: bool,
@@ -55,19 +66,66 @@ pub(crate) struct Context {
     pub refusal_budget: RefusalBudget,
 }
 
+/// What [`Services`] and [`GatewayServices`] both have.
+struct CommonServices {
+    chain_id: Hash,
+    origin: BlockOrigin,
+    lineage: Lineage,
+    max_pending_count: usize,
+    read_boot_time: Arc<dyn Fn() -> Duration + Send + Sync>,
+    render_metrics: Arc<dyn Fn() -> String + Send + Sync>,
+    record_refusal: Arc<dyn Fn(&str) + Send + Sync>,
+    is_devnet: bool,
+}
+
 impl Context {
-    pub fn new(config: ApiConfig, services: Services, chain_state: ChainState) -> Self {
-        let chain_id_text = services.chain.id().to_string().try_into();
+    pub fn for_node(config: ApiConfig, services: Services, chain_state: ChainState) -> Self {
+        let common = CommonServices {
+            chain_id: services.chain.id(),
+            origin: BlockOrigin::History(services.history.clone()),
+            lineage: services.history.get_lineage(),
+            max_pending_count: services.mempool.get_max_transaction_count(),
+            read_boot_time: services.read_boot_time.clone(),
+            render_metrics: services.render_metrics.clone(),
+            record_refusal: services.record_refusal.clone(),
+            is_devnet: services.is_devnet,
+        };
+        Self {
+            services: Some(services),
+            ..Self::new(config, common, chain_state.into())
+        }
+    }
+
+    pub fn for_gateway(config: ApiConfig, services: GatewayServices, head: RemoteHead) -> Self {
+        let common = CommonServices {
+            chain_id: services.chain_id,
+            origin: BlockOrigin::Followers(services.upstream.clone()),
+            lineage: services.lineage.clone(),
+            max_pending_count: MempoolConfig::default().max_transactions,
+            read_boot_time: services.read_boot_time.clone(),
+            render_metrics: services.render_metrics.clone(),
+            record_refusal: services.record_refusal.clone(),
+            is_devnet: services.is_devnet,
+        };
+        Self {
+            gateway: Some(services),
+            ..Self::new(config, common, head.into())
+        }
+    }
+
+    fn new(config: ApiConfig, common: CommonServices, chain_state: HeadState) -> Self {
+        let chain_id_text = common.chain_id.to_string().try_into();
         Self {
             chain_id_text: chain_id_text.expect("hex digits are a valid header value"),
             delivery: Delivery::new(chain_state.header.height),
             rows: RowHub::default(),
             wake_moderator: WakeModerator::default(),
             source: Arc::new(StateSource::new(
-                services.history.clone(),
-                chain_state.into(),
+                common.origin,
+                common.lineage,
+                chain_state,
                 Duration::from_millis(config.max_age_ms),
-                services.read_boot_time.clone(),
+                common.read_boot_time,
             )),
             block_loader: BlockLoader::default(),
             bulk_permits: Semaphore::new(MAX_BULK_TASK_COUNT),
@@ -85,24 +143,30 @@ impl Context {
                 config.get_simulation_thread_count(),
                 SIMULATION_QUEUE_LENGTH,
             ),
-            connections: Arc::new(ConnectionTable::new(
-                &config,
-                services.mempool.get_max_transaction_count(),
-            )),
+            connections: Arc::new(ConnectionTable::new(&config, common.max_pending_count)),
             rates: ClientRateLimiter::new(config.max_rate_per_client),
             refusal_budget: RefusalBudget::new(config.max_refusal_rate, Instant::now()),
             config,
-            chain_id: services.chain.id(),
-            is_devnet: services.is_devnet,
-            render_metrics: services.render_metrics.clone(),
-            record_refusal: services.record_refusal.clone(),
-            services: Some(services),
+            chain_id: common.chain_id,
+            is_devnet: common.is_devnet,
+            render_metrics: common.render_metrics,
+            record_refusal: common.record_refusal,
+            services: None,
+            gateway: None,
+            responses: ResponseCache::default(),
+            retained_states: RetainedStates::default(),
         }
     }
 
     /// Returns the parts of a node that executes and stores the chain. It fails on a gateway.
     pub fn get_node_services(&self) -> ApiResult<&Services> {
         self.services.as_ref().ok_or_else(ApiError::not_on_gateway)
+    }
+
+    /// Returns the height of the latest block that is delivered or applied.
+    pub fn get_latest_height(&self) -> u64 {
+        let applied_height = self.source.get_head().chain_state.header.height;
+        self.delivery.get_height().max(applied_height)
     }
 
     /// Wakes whatever waits for a block or for a change of health.

@@ -21,17 +21,22 @@ const FAULT_LOG_INTERVAL: Duration = Duration::from_secs(10);
 const DEFAULT_RETRY_DELAY: Duration = Duration::from_secs(1);
 const RETRY_DELAY_KEY: &str = "retry_after_ms";
 const ARCHIVE_ERROR_CODE: &str = "archive_unavailable";
+const UPSTREAM_ERROR_CODE: &str = "follower_unavailable";
 
 /// The failure of a whole request, or of one transaction in a batch.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{body}")]
 pub struct ApiError {
+    /// The status of a response with this error.
     pub status: StatusCode,
+    /// The JSON object.
     pub body: Box<ErrorBody>,
 }
 
+/// The outcome of a request.
 pub type ApiResult<T> = Result<T, ApiError>;
 
+#[expect(missing_docs, reason = "a constructor has the name of its error code")]
 impl ApiError {
     pub fn new(status: StatusCode, code: &'static str, message: impl ToString) -> Self {
         let retryable = matches!(
@@ -62,7 +67,9 @@ impl ApiError {
     /// Restores the error of a search of the history from its `body`.
     pub fn from_search_failure(body: ErrorBody) -> Self {
         let status = match (body.code.as_str(), body.retryable) {
-            (ARCHIVE_ERROR_CODE | "not_ready", _) => StatusCode::SERVICE_UNAVAILABLE,
+            (ARCHIVE_ERROR_CODE | UPSTREAM_ERROR_CODE | "not_ready", _) => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
             (_, true) => StatusCode::INTERNAL_SERVER_ERROR,
             (_, false) => StatusCode::GONE,
         };
@@ -126,6 +133,18 @@ impl ApiError {
         Self::new(StatusCode::FORBIDDEN, "not_on_gateway", message)
     }
 
+    pub fn upstream_unavailable(message: impl ToString) -> Self {
+        Self::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            UPSTREAM_ERROR_CODE,
+            message,
+        )
+    }
+
+    pub fn is_upstream_unavailable(&self) -> bool {
+        self.body.code == UPSTREAM_ERROR_CODE
+    }
+
     pub fn rate_limited(message: impl ToString) -> Self {
         Self::new(StatusCode::TOO_MANY_REQUESTS, "rate_limited", message)
     }
@@ -177,6 +196,9 @@ impl From<LocalFault> for ApiError {
         if let LocalFault::LostBlocks { next_height } = fault {
             return Self::new(StatusCode::GONE, "history_unavailable", fault)
                 .with_details(json!({ "first_height": next_height }));
+        }
+        if let LocalFault::Upstream(message) = fault {
+            return Self::upstream_unavailable(message);
         }
         // The fault can contain file paths, so it goes only to the log.
         if let LocalFault::Archive(_) = fault {

@@ -10,11 +10,13 @@
 //! | Module | Job |
 //! |---|---|
 //! | `http` | Connections, routes and sockets |
+//! | `link` | A follower's service to gateways |
 //! | `feeds` | One client's submissions, waits and subscriptions |
 //! | `rows` | Row subscriptions, and the feeds that they share |
 //! | `caller`, `context` | A client, and what all clients share |
 //! | `delivery` | Tells clients which final blocks concern them |
 //! | `queries` | `StateSource`: the final head, stored blocks and their indexes |
+//! | `upstream` | What a gateway has in place of a chain |
 //! | `health`, `limits` | What the node may answer; what a client may take |
 
 mod api;
@@ -27,17 +29,22 @@ mod feeds;
 mod health;
 mod http;
 mod limits;
+pub mod link;
 mod payload;
 mod queries;
 mod rows;
 mod services;
 mod trusted_proxies;
+mod upstream;
 
 pub use api::Api;
 pub use config::ApiConfig;
+pub use error::{ApiError, ApiResult};
 pub use health::{SyncPhase, SyncReport};
 pub use http::routes::check_cors_origins;
 pub use http::tls::check_tls_files;
 pub use meterchain_models::{PeerProbe, ReachablePeers, SkippedProducer};
+pub use queries::head_state::RemoteState;
 pub use services::{Services, SnapshotQuery};
 pub use trusted_proxies::{TrustedProxy, X_FORWARDED_FOR, find_client_address};
+pub use upstream::{GatewayServices, Lookup, RemoteHead, Upstream};

@@ -5,7 +5,10 @@ use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, ensure};
 use meterchain_node::{NETWORK_KEY_FILE, NodeConfig, ProducerConfig, RelayConfig};
-use meterchain_server::{check_config, load_genesis};
+use meterchain_server::{
+    GatewayNodeConfig, RoleConfig, check_config, check_gateway_config, load_genesis,
+    load_role_config,
+};
 use meterchain_types::{Genesis, Name, PublicKey};
 use serde_json::json;
 
@@ -129,7 +132,10 @@ impl ConfigCommand {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         let config = match &self {
             Self::Init(options) => options.create_config()?,
-            Self::Check { path } => meterchain_server::load_config(path)?,
+            Self::Check { path } => match load_role_config(path)? {
+                RoleConfig::Node(config) => *config,
+                RoleConfig::Gateway(config) => return check_gateway(&config, output),
+            },
             Self::Systemd { path, user } => {
                 let unit = render_unit(&absolute(path)?, *user)?;
                 return output.print_result(&json!({ "unit": unit }), unit.trim_end());
@@ -154,6 +160,19 @@ impl ConfigCommand {
             format_args!("valid configuration of {role} {} on chain {chain_id}{}", config.name, notes.iter().map(|note| format!("\nnote: {note}")).collect::<String>()),
         )
     }
+}
+
+fn check_gateway(config: &GatewayNodeConfig, output: Output) -> anyhow::Result<()> {
+    let genesis = load_genesis(&config.genesis_file)?;
+    check_gateway_config(config, &genesis)?;
+    let chain_id = genesis.compute_chain_id();
+    output.print_result(
+        &json!({ "name": config.name, "role": "gateway", "chain_id": chain_id }),
+        format_args!(
+            "valid configuration of gateway {} on chain {chain_id}",
+            config.name
+        ),
+    )
 }
 
 impl InitOptions {
@@ -246,9 +265,12 @@ fn list_notes(
 }
 
 fn render_unit(config_path: &Path, user: Name) -> anyhow::Result<String> {
-    let config = meterchain_server::load_config(config_path)?;
-    let mut writable_paths = quote_unit_path(&config.data_directory)?;
-    let archive = config.archive.filter(|archive| !archive.read_only);
+    let (data_directory, archive) = match load_role_config(config_path)? {
+        RoleConfig::Node(config) => (config.data_directory, config.archive),
+        RoleConfig::Gateway(config) => (config.data_directory, None),
+    };
+    let mut writable_paths = quote_unit_path(&data_directory)?;
+    let archive = archive.filter(|archive| !archive.read_only);
     if let Some(directory) = archive.and_then(|archive| archive.directory) {
         // With the prefix, the node also starts while the archive's volume is not mounted.
         writable_paths += &quote_unit_path(&directory)?.replacen('"', " \"-", 1);
@@ -260,7 +282,7 @@ fn render_unit(config_path: &Path, user: Name) -> anyhow::Result<String> {
         // Only command arguments are subject to variable substitution.
         config = quote_unit_path(config_path)?.replace('$', "$$"),
         writable_paths = writable_paths,
-        data_directory = quote_unit_path(&config.data_directory)?,
+        data_directory = quote_unit_path(&data_directory)?,
         upgrade_exit_code = crate::UPGRADE_REQUIRED_EXIT_CODE,
     ))
 }

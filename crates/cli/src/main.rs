@@ -39,7 +39,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use meterchain_server::run_node;
+use meterchain_server::{RoleConfig, load_role_config, run_gateway, run_node};
 use meterchain_types::LocalFault;
 
 use crate::output::Output;
@@ -173,7 +173,10 @@ fn parse_arguments() -> Arguments {
 fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
     match command {
         Command::Demo(options) => block_on(options.run(output)),
-        Command::Node { config } => run_node(meterchain_server::load_config(&config)?),
+        Command::Node { config } => match load_role_config(&config)? {
+            RoleConfig::Node(config) => run_node(*config),
+            RoleConfig::Gateway(config) => run_gateway(*config),
+        },
         Command::Devnet(command) => command.run(output),
         Command::Contract(command) => command.run(output),
         Command::Tx(command) => block_on(command.run(output)),

@@ -30,6 +30,8 @@ pub struct Topology {
     pub standby_count: u16,
     /// The number of followers.
     pub follower_count: u16,
+    /// The number of gateways.
+    pub gateway_count: u16,
     /// The size of each node's worker pool. By default local nodes divide the cores between them.
     pub worker_threads: Option<usize>,
     /// `None` runs every node on this machine's loopback interface.
@@ -82,6 +84,10 @@ impl Devnet {
         settings: &GenesisSettings,
     ) -> anyhow::Result<Self> {
         let roles = list_roles(topology);
+        ensure!(
+            topology.gateway_count == 0 || topology.follower_count > 0,
+            "gateways need a follower; add --followers 2"
+        );
         ensure!(
             roles.len() <= MAX_NODE_COUNT,
             "a devnet has at most {MAX_NODE_COUNT} nodes, got {}",
@@ -228,6 +234,7 @@ fn list_roles(topology: &Topology) -> Vec<(String, Role)> {
         ('p', Role::Producer, topology.producer_count),
         ('s', Role::Standby, topology.standby_count),
         ('f', Role::Follower, topology.follower_count),
+        ('g', Role::Gateway, topology.gateway_count),
     ];
     groups
         .into_iter()

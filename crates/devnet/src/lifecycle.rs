@@ -13,7 +13,7 @@ use crate::directory::get_node_directory;
 use crate::node_files::KEY_FILE;
 use crate::ports::{Reservation, reserve_ports};
 use crate::process::{ProcessId, kill_processes, spawn_detached};
-use crate::{Devnet, NodeEntry, Role};
+use crate::{Devnet, NodeEntry};
 
 const LOG_EXCERPT_LINES: usize = 5;
 
@@ -81,7 +81,7 @@ impl Devnet {
 
     /// Does for `node` what `meterchain chain create` does, on the machine of its data directory.
     pub(crate) fn create_chain(&self, node: &NodeEntry) -> anyhow::Result<()> {
-        if node.role == Role::Follower {
+        if !node.role.has_producer_keys() {
             return Ok(());
         }
         let key_file = get_node_directory(&self.directory, &node.name).join(KEY_FILE);

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::RegionLayout;
 
-/// A node listens on consecutive ports: API, relay and consensus.
+/// A node listens on consecutive ports: API, relay and consensus. The third is a follower's admin
+/// address if there are gateways.
 pub(crate) const PORTS_PER_NODE: u16 = 3;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,7 +21,7 @@ pub(crate) struct Manifest {
     pub regions: Option<RegionLayout>,
 }
 
-/// Whether a node has producer keys.
+/// What a node does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
@@ -31,12 +32,20 @@ pub enum Role {
     Standby,
     /// A node that never votes.
     Follower,
+    /// A node that serves players from the followers' proofs.
+    Gateway,
+}
+
+impl Role {
+    pub(crate) fn has_producer_keys(self) -> bool {
+        matches!(self, Self::Producer | Self::Standby)
+    }
 }
 
 /// One node of a devnet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeEntry {
-    /// `p0…` for producers, `s0…` for standby producers and `f0…` for followers.
+    /// `p0…` for producers, `s0…` for standby producers, `f0…` for followers and `g0…` for gateways.
     pub name: String,
     /// The role.
     pub role: Role,

@@ -8,7 +8,7 @@ use meterchain_crypto::derive_devnet_key;
 use meterchain_node::{
     DEVNET_NETWORK_KEY_NAME, NETWORK_KEY_FILE, NodeConfig, ProducerConfig, RelayConfig,
 };
-use meterchain_server::write_key_file;
+use meterchain_server::{GatewayConfig, GatewayNodeConfig, write_key_file};
 
 use crate::directory::{get_node_directory, replace_file};
 use crate::{Devnet, NodeEntry, Role};
@@ -16,6 +16,7 @@ use crate::{Devnet, NodeEntry, Role};
 pub(crate) const FAULT_CONTROLS_FILE: &str = "faults.json";
 pub(crate) const KEY_FILE: &str = "producer.key";
 const FOLLOWER_SEED_COUNT: usize = 4;
+const FOLLOWERS_PER_GATEWAY: usize = 3;
 const MAX_WORKER_THREADS: usize = 16;
 
 impl Devnet {
@@ -30,11 +31,26 @@ impl Devnet {
         for (index, node) in self.nodes().iter().enumerate() {
             let node_directory = get_node_directory(&self.directory, &node.name);
             fs::create_dir_all(&node_directory)?;
-            if node.role != Role::Follower && !node_directory.join(KEY_FILE).exists() {
+            if node.role.has_producer_keys() && !node_directory.join(KEY_FILE).exists() {
                 write_key_file(
                     &node_directory.join(KEY_FILE),
                     &derive_devnet_key(&node.name).to_seed(),
                 )?;
+            }
+            if node.role == Role::Gateway {
+                let config = GatewayNodeConfig {
+                    name: node.name.clone(),
+                    genesis_file: "../../genesis.json".into(),
+                    data_directory: node.data_directory.clone(),
+                    api_address: self.get_listen_address(node, node.api_port),
+                    fault_controls_file: Some(FAULT_CONTROLS_FILE.into()),
+                    gateway: GatewayConfig {
+                        followers: Vec::new(),
+                    },
+                    api: ApiConfig::for_devnet(),
+                };
+                self.write_gateway_config(node, config)?;
+                continue;
             }
             let config = NodeConfig {
                 worker_threads,
@@ -65,12 +81,46 @@ impl Devnet {
     /// Brings the configuration files in line with the manifest and keeps their other settings.
     pub(crate) fn update_node_files(&self) -> anyhow::Result<()> {
         for (index, node) in self.nodes().iter().enumerate() {
-            self.write_config(
-                index,
-                toml::from_str(&fs::read_to_string(self.get_config_path(&node.name))?)?,
-            )?;
+            let text = fs::read_to_string(self.get_config_path(&node.name))?;
+            match node.role {
+                Role::Gateway => self.write_gateway_config(node, toml::from_str(&text)?)?,
+                _ => self.write_config(index, toml::from_str(&text)?)?,
+            }
         }
         Ok(())
+    }
+
+    fn write_gateway_config(
+        &self,
+        node: &NodeEntry,
+        mut config: GatewayNodeConfig,
+    ) -> anyhow::Result<()> {
+        config.data_directory = node.data_directory.clone();
+        config.api_address = self.get_listen_address(node, node.api_port);
+        config.gateway.followers = (self.select_followers(node).into_iter())
+            .map(|follower| format!("{}:{}", follower.host, follower.consensus_port()))
+            .collect();
+        replace_file(
+            &self.get_config_path(&node.name),
+            toml::to_string(&config)?.as_bytes(),
+        )
+    }
+
+    /// Divides the gateways evenly and in order among the followers, so that with as many of each in
+    /// every region, each prefers one of its own. Its standbys are the next ones, its region's first.
+    fn select_followers(&self, gateway: &NodeEntry) -> Vec<&NodeEntry> {
+        let list_nodes =
+            |role| Vec::from_iter(self.nodes().iter().filter(|node| node.role == role));
+        let (gateways, mut followers) = (list_nodes(Role::Gateway), list_nodes(Role::Follower));
+        let index = gateways
+            .iter()
+            .position(|node| *node == gateway)
+            .unwrap_or(0);
+        let first_index = index * followers.len() / gateways.len();
+        followers.rotate_left(first_index);
+        followers.sort_by_key(|follower| follower.region != gateway.region);
+        followers.truncate(FOLLOWERS_PER_GATEWAY);
+        followers
     }
 
     fn write_config(&self, index: usize, mut config: NodeConfig) -> anyhow::Result<()> {
@@ -78,7 +128,11 @@ impl Devnet {
         config.data_directory = node.data_directory.clone();
         config.api_address = self.get_listen_address(node, node.api_port);
         config.relay = self.create_relay_config(index);
-        if node.role != Role::Follower {
+        if node.role == Role::Follower && self.nodes().iter().any(|node| node.role == Role::Gateway)
+        {
+            config.api.admin_address = Some(self.get_listen_address(node, node.consensus_port()));
+        }
+        if node.role.has_producer_keys() {
             let peers = self.list_voters().map(|peer| {
                 Ok((
                     peer.name.parse()?,
@@ -124,7 +178,7 @@ impl Devnet {
     fn list_voters(&self) -> impl Iterator<Item = &NodeEntry> {
         self.nodes()
             .iter()
-            .take_while(|node| node.role != Role::Follower)
+            .take_while(|node| node.role.has_producer_keys())
     }
 
     fn get_listen_address(&self, node: &NodeEntry, port: u16) -> SocketAddr {

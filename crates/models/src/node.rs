@@ -58,6 +58,22 @@ pub struct NodeStatus {
     pub has_diverged: bool,
     /// The node's release.
     pub version: String,
+    /// Only on a gateway: its followers, in the order of its configuration.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub followers: Option<Vec<FollowerReport>>,
+}
+
+/// A follower, as its gateway sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FollowerReport {
+    /// Its name, once it has answered.
+    pub name: Option<String>,
+    /// Whether it carries the gateway's transactions and reads.
+    pub is_active: bool,
+    /// The highest block that it has proven final.
+    pub height: Option<u64>,
+    /// Why the gateway cannot use it.
+    pub error: Option<String>,
 }
 
 /// The result of a node's probes of `producer.peers`.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meterchain_storage::HistoryStore;
 use meterchain_types::{
-    Block, Certificate, EpochConfig, FinalBlock, Lineage, SignedTransaction, get_encoded_length,
+    Certificate, EpochConfig, FinalBlock, Lineage, SignedTransaction, get_encoded_length,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -170,7 +170,7 @@ impl Network {
 
     /// Passes each new final block that a follower relays to `observer`, before the node replays it.
     /// `observer` must not wait, or call the network layer.
-    pub fn observe_blocks(&self, observer: impl Fn(&Block) + Send + 'static) {
+    pub fn observe_blocks(&self, observer: impl Fn(&FinalBlock) + Send + 'static) {
         self.shared.tree.lock().block_observer = Box::new(observer);
     }
 

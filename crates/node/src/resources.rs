@@ -9,7 +9,7 @@ use meterchain_crypto::ProducerKeys;
 use meterchain_platform::{Clocks, PeerFilter, WorkerPool};
 use meterchain_storage::{FileSystem, HistoryStore, StateStore};
 use meterchain_transport::{DatagramSocket, NetworkKeys};
-use meterchain_types::{Block, FinalBlock, PublicKey};
+use meterchain_types::{FinalBlock, PublicKey};
 
 /// Receives what a node may tell its clients.
 pub trait NodeListener: Send + Sync {
@@ -20,7 +20,7 @@ pub trait NodeListener: Send + Sync {
     fn release_blocks(&self) {}
 
     /// Takes a follower's newest final blocks as soon as they are verified, before their replay.
-    fn publish_certified(&self, _block: &Block) {}
+    fn publish_certified(&self, _block: &FinalBlock) {}
 
     /// Takes the node's position whenever it may have changed.
     fn publish_sync_report(&self, report: SyncReport);
@@ -35,7 +35,7 @@ impl NodeListener for Api {
         Api::release_blocks(self);
     }
 
-    fn publish_certified(&self, block: &Block) {
+    fn publish_certified(&self, block: &FinalBlock) {
         Api::publish_certified(self, block);
     }
 

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use meterchain_api::{Api, SyncPhase, SyncReport};
 use meterchain_chain::ChainState;
 use meterchain_node::NodeListener;
-use meterchain_types::{Block, FinalBlock};
+use meterchain_types::FinalBlock;
 use parking_lot::Mutex;
 
 const MARKER_FILE_NAME: &str = "unconfirmed";
@@ -55,7 +55,7 @@ impl NodeListener for ConfirmingListener {
         self.api.publish_final(block, state);
     }
 
-    fn publish_certified(&self, block: &Block) {
+    fn publish_certified(&self, block: &FinalBlock) {
         self.api.publish_certified(block);
     }
 

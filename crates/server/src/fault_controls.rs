@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use anyhow::Context;
 use meterchain_platform::injected_faults::{
@@ -12,6 +14,8 @@ use meterchain_platform::injected_faults::{
 use meterchain_platform::{PeerFilter, SystemClock, WallClock};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The faults in force on one devnet node. Writers replace the file atomically.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +92,16 @@ impl FaultInjector {
             controls: RwLock::new(controls),
             path,
         })
+    }
+
+    /// Follows the changes to the file. It never returns.
+    pub async fn poll_controls(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            if let Err(error) = self.reload_controls() {
+                tracing::warn!("{error:#}");
+            }
+        }
     }
 
     pub fn reload_controls(&self) -> anyhow::Result<()> {

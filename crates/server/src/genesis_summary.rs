@@ -25,6 +25,22 @@ pub(crate) struct GenesisSummary {
     is_complete: bool,
 }
 
+/// A configuration of any role.
+pub(crate) trait GenesisPaths {
+    fn get_genesis_file(&self) -> &Path;
+    fn get_data_directory(&self) -> &Path;
+}
+
+impl GenesisPaths for NodeConfig {
+    fn get_genesis_file(&self) -> &Path {
+        &self.genesis_file
+    }
+
+    fn get_data_directory(&self) -> &Path {
+        &self.data_directory
+    }
+}
+
 fn read_file_identity(path: &Path) -> Option<FileIdentity> {
     let metadata = fs::metadata(path).ok()?;
     Some((
@@ -37,10 +53,10 @@ fn read_file_identity(path: &Path) -> Option<FileIdentity> {
 
 impl GenesisSummary {
     /// Returns the summary in the data directory if the genesis file is unchanged, or else parses that file.
-    pub fn load(config: &NodeConfig) -> anyhow::Result<Self> {
-        let file_identity = read_file_identity(&config.genesis_file);
+    pub fn load(config: &impl GenesisPaths) -> anyhow::Result<Self> {
+        let file_identity = read_file_identity(config.get_genesis_file());
         let read_stored = || {
-            let bytes = fs::read(config.data_directory.join(FILE_NAME)).ok()?;
+            let bytes = fs::read(config.get_data_directory().join(FILE_NAME)).ok()?;
             let (checksum, encoded) = bytes.split_first_chunk()?;
             let summary: Self = decode(encoded).ok()?;
             (Hash::of_bytes(encoded).0 == *checksum
@@ -50,9 +66,9 @@ impl GenesisSummary {
         read_stored().map_or_else(|| Self::parse_file(config), Ok)
     }
 
-    fn parse_file(config: &NodeConfig) -> anyhow::Result<Self> {
-        let file_identity = read_file_identity(&config.genesis_file);
-        let genesis = load_genesis(&config.genesis_file)?;
+    fn parse_file(config: &impl GenesisPaths) -> anyhow::Result<Self> {
+        let file_identity = read_file_identity(config.get_genesis_file());
+        let genesis = load_genesis(config.get_genesis_file())?;
         let chain_id = genesis.compute_chain_id();
         Ok(Self {
             file_identity,
@@ -63,7 +79,7 @@ impl GenesisSummary {
     }
 
     /// Returns a summary from which the first state can be built.
-    pub fn load_contents(self, config: &NodeConfig) -> anyhow::Result<Self> {
+    pub fn load_contents(self, config: &impl GenesisPaths) -> anyhow::Result<Self> {
         if self.is_complete {
             return Ok(self);
         }
@@ -71,20 +87,20 @@ impl GenesisSummary {
         anyhow::ensure!(
             complete.chain_id == self.chain_id,
             "genesis {} changed while the node was starting",
-            config.genesis_file.display()
+            config.get_genesis_file().display()
         );
         Ok(complete)
     }
 
     /// Drops the accounts and contracts, and keeps the rest in the data directory.
-    pub fn store(mut self, config: &NodeConfig) {
+    pub fn store(mut self, config: &impl GenesisPaths) {
         if std::mem::take(&mut self.is_complete) {
             (self.genesis.accounts).retain(|account| account.name == Name::OPERATOR);
             self.genesis.contracts.clear();
             let encoded = encode(&self);
             // Without it, the next start only takes longer.
             let bytes = [&Hash::of_bytes(&encoded).0[..], &encoded].concat();
-            fs::write(config.data_directory.join(FILE_NAME), bytes).ok();
+            fs::write(config.get_data_directory().join(FILE_NAME), bytes).ok();
         }
     }
 }

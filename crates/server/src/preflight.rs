@@ -84,6 +84,14 @@ pub fn check_config(config: &NodeConfig, genesis: &Genesis) -> anyhow::Result<Op
     Ok(public_key)
 }
 
+pub(crate) fn check_host_and_port(setting: &str, address: &str) -> anyhow::Result<()> {
+    let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
+        !host.is_empty() && !host.contains(['/', ' ']) && port.parse::<u16>().is_ok()
+    });
+    ensure!(is_valid, "{setting}: expected host:port, got {address:?}");
+    Ok(())
+}
+
 fn check_addresses(config: &NodeConfig) -> anyhow::Result<()> {
     let peers = config
         .producer
@@ -101,10 +109,7 @@ fn check_addresses(config: &NodeConfig) -> anyhow::Result<()> {
         .iter()
         .map(|address| ("relay.advertised_address", address));
     for (setting, address) in peers.chain(seeds).chain(advertised) {
-        let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
-            !host.is_empty() && !host.contains(['/', ' ']) && port.parse::<u16>().is_ok()
-        });
-        ensure!(is_valid, "{setting}: expected host:port, got {address:?}");
+        check_host_and_port(setting, address)?;
     }
     let mut listeners = vec![
         ("api_address", config.api_address),

@@ -16,7 +16,7 @@ use meterchain_platform::WorkerPool;
 use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem, StateStore};
 use meterchain_testkit::derive_producer_keys;
 use meterchain_transport::NetworkKeys;
-use meterchain_types::{Block, FinalBlock, Genesis};
+use meterchain_types::{FinalBlock, Genesis};
 use parking_lot::Mutex;
 
 use crate::checker::SharedChecker;
@@ -66,7 +66,7 @@ impl NodeListener for CheckingListener {
         checker.check_state(&self.machine.name, state);
     }
 
-    fn publish_certified(&self, block: &Block) {
+    fn publish_certified(&self, FinalBlock { block, .. }: &FinalBlock) {
         let lag = block
             .header
             .height

@@ -595,6 +595,20 @@ export interface components {
        */
       index: number;
     };
+    /** @description A follower, as its gateway sees it. */
+    FollowerReport: {
+      /** @description Why the gateway cannot use it. */
+      error?: string | null;
+      /**
+       * Format: uint64
+       * @description The highest block that it has proven final.
+       */
+      height?: number | null;
+      /** @description Whether it carries the gateway's transactions and reads. */
+      is_active: boolean;
+      /** @description Its name, once it has answered. */
+      name?: string | null;
+    };
     /** @description How current a node is. It is the data of a stream's `status` event. */
     Freshness: {
       /**
@@ -686,6 +700,8 @@ export interface components {
        * @description The oldest block that the node stores.
        */
       first_height: number;
+      /** @description Only on a gateway: its followers, in the order of its configuration. */
+      followers?: components["schemas"]["FollowerReport"][] | null;
       /** @description Whether the node applies no more blocks, because a certificate contradicts its replay or its chain. */
       has_diverged: boolean;
       /**

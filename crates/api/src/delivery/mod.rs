@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use meterchain_models::TransactionResult;
-use meterchain_types::{Block, TransactionId};
+use meterchain_types::TransactionId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -26,6 +26,7 @@ pub use self::wake_queue::WakeQueue;
 pub use self::watchers::Notice;
 use self::watchers::Watchers;
 use crate::limits::Lease;
+use crate::queries::indexed_block::IndexedBlock;
 use crate::queries::postings::{FilterField, FilterKey};
 
 /// The most certified blocks that are delivered beyond the applied height.
@@ -89,7 +90,7 @@ pub struct Delivery {
     system_call_height: AtomicU64,
     watcher_count: AtomicUsize,
     dismisses_sockets: AtomicBool,
-    certified_blocks: Mutex<BTreeMap<u64, Block>>,
+    certified_blocks: Mutex<BTreeMap<u64, IndexedBlock>>,
     signal: Notify,
 }
 
@@ -136,10 +137,10 @@ impl Delivery {
     }
 
     /// Takes a certified block. One that is too far ahead is delivered once it has been applied.
-    pub fn queue_certified_block(&self, block: &Block, applied_height: u64) {
-        let height = block.header.height;
+    pub fn queue_certified_block(&self, block: IndexedBlock, applied_height: u64) {
+        let height = block.block.header.height;
         if height > self.get_height() && height <= applied_height + MAX_QUEUED_BLOCK_COUNT {
-            self.certified_blocks.lock().insert(height, block.clone());
+            self.certified_blocks.lock().insert(height, block);
             self.signal.notify_one();
         }
     }
@@ -156,6 +157,15 @@ impl Delivery {
 
     pub fn remove_watcher(&self, id: TransactionId, inbox: &Arc<Inbox>) {
         self.watchers.remove_watcher(id, inbox);
+    }
+
+    pub fn is_watched(&self, id: &TransactionId) -> bool {
+        self.watchers.has_watcher(id)
+    }
+
+    /// Gives the watchers of `id` a [`Notice::Lookup`].
+    pub fn request_lookup(&self, id: TransactionId) {
+        self.watchers.request_lookup(id);
     }
 
     /// Returns the first height that is marked if it has one of `interests`.

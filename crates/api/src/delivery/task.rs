@@ -29,6 +29,7 @@ pub async fn deliver_blocks(
     loop {
         let head = source.get_head();
         let header = &head.chain_state.header;
+        let previous_heights = (applied_height, delivery.get_height());
         if header.height > applied_height {
             let heights = applied_height + 1..header.height + 1;
             deliver_applied_blocks(source, delivery, heights, header.slot, &mut wakeups);
@@ -39,6 +40,9 @@ pub async fn deliver_blocks(
             && let Some(block) = take_certified_block(source, delivery)
         {
             deliver_block(source, delivery, &block, false, &mut wakeups);
+        }
+        if previous_heights != (applied_height, delivery.get_height()) {
+            source.progress.send_replace(());
         }
         let retention_time = retention.compute_remaining_time(source, &head, delivery.get_height());
         let (health, dismisses_sockets) = (head.get_health(), retention_time.is_zero());
@@ -100,15 +104,15 @@ fn take_certified_block(source: &StateSource, delivery: &Delivery) -> Option<Arc
     // The relay verifies only the certificate, and a recovery can have abandoned this node's branch.
     let head = source.get_head();
     if head.get_health().has_diverged
-        || source.find_block_reference(&head, height - 1)?.id != block.header.parent_id
-        || list_system_actions(&block).any(|action| action.as_str() == "deploy")
+        || source.find_block_reference(&head, height - 1)?.id != block.block.header.parent_id
+        || list_system_actions(&block.block).any(|action| action.as_str() == "deploy")
     {
         return None;
     }
-    if list_system_actions(&block).next().is_some() {
+    if block.has_system_call() {
         (delivery.system_call_height).store(height, Ordering::Release);
     }
-    Some(source.recent_blocks.insert_block(&block))
+    Some(source.recent_blocks.insert_block(block))
 }
 
 fn list_system_actions(block: &Block) -> impl Iterator<Item = Name> {

@@ -23,13 +23,15 @@ pub enum Notice {
     Final(Arc<StoredTransaction>),
     /// The watcher has to search for it.
     Search(TransactionId),
+    /// Like `Search`, but a gateway asks its follower, because its own blocks can lack the entry.
+    Lookup(TransactionId),
 }
 
 impl Notice {
     pub fn get_id(&self) -> TransactionId {
         match self {
             Self::Final(stored) => stored.entry.transaction.id(),
-            Self::Search(id) => *id,
+            Self::Search(id) | Self::Lookup(id) => *id,
         }
     }
 }
@@ -49,6 +51,17 @@ impl Watchers {
 
     pub fn remove_watcher(&self, id: TransactionId, inbox: &Arc<Inbox>) {
         self.get_shard(&id).lock().remove_member(id, inbox);
+    }
+
+    pub fn has_watcher(&self, id: &TransactionId) -> bool {
+        !self.get_shard(id).lock().get_members(id).is_empty()
+    }
+
+    pub fn request_lookup(&self, id: TransactionId) {
+        for inbox in self.get_shard(&id).lock().get_members(&id) {
+            inbox.notices.lock().push(Notice::Lookup(id));
+            inbox.signal.notify_one();
+        }
     }
 
     pub fn count_ids(&self) -> usize {
@@ -87,7 +100,7 @@ impl Watchers {
         for shard in &self.0 {
             for (id, inboxes) in shard.lock().iter_entries().filter(|(id, _)| is_due(id)) {
                 for inbox in inboxes {
-                    inbox.notices.lock().push(Notice::Search(*id));
+                    inbox.notices.lock().push(Notice::Lookup(*id));
                     wakeups.add_inbox(inbox, inboxes.len());
                 }
             }

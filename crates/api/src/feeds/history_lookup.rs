@@ -15,6 +15,7 @@ use crate::caller::{Caller, OVERLOAD_RETRY_DELAY};
 use crate::config::MAX_BATCH_SIZE;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
+use crate::feeds::remote_lookup::look_up_remotely;
 use crate::feeds::transaction_tracker::{Decision, create_final_decision, create_result};
 use crate::limits::{Flow, Lease, Resource};
 use crate::queries::head_state::HeadState;
@@ -38,10 +39,13 @@ struct LookupQueue {
     retry_delay: Option<Duration>,
 }
 
-struct LookupOutput {
-    decisions: Vec<Decision>,
-    archived_ids: Vec<TransactionId>,
-    lease: Lease,
+pub struct LookupOutput {
+    pub decisions: Vec<Decision>,
+    pub archived_ids: Vec<TransactionId>,
+    /// Only on a gateway: the ids that later blocks decide, and whether each is pending.
+    pub undecided_ids: Vec<(TransactionId, bool)>,
+    /// The memory of `decisions`.
+    pub lease: Lease,
 }
 
 impl HistoryLookups {
@@ -53,18 +57,18 @@ impl HistoryLookups {
         self.local.ids.is_empty() && self.archived.ids.is_empty()
     }
 
-    /// Returns the decisions of the next job that ends, and their memory. It is cancel safe.
+    /// Returns the output of the next job that ends. It is cancel safe.
     pub async fn wait_for_decisions(
         &mut self,
         caller: &Caller,
         detail: ReceiptDetail,
-    ) -> ApiResult<(Vec<Decision>, Lease)> {
-        let output = tokio::select! {
+    ) -> ApiResult<LookupOutput> {
+        let mut output = tokio::select! {
             output = self.local.wait_for_job(caller, detail, false) => output?,
             output = self.archived.wait_for_job(caller, detail, true) => output?,
         };
-        self.archived.ids.extend(output.archived_ids);
-        Ok((output.decisions, output.lease))
+        self.archived.ids.append(&mut output.archived_ids);
+        Ok(output)
     }
 }
 
@@ -85,6 +89,9 @@ impl LookupQueue {
                 if let Some(delay) = retry_delay {
                     sleep(delay).await;
                 }
+                if let Some(upstream) = caller.context.source.get_upstream() {
+                    return Ok(look_up_remotely(&caller, &**upstream, ids, detail).await);
+                }
                 let flow = Flow::new(caller.client, "lookup", caller.connection.id);
                 let context = caller.context.clone();
                 let search = move || search_ids(&caller, ids, detail, reads_archive);
@@ -97,8 +104,9 @@ impl LookupQueue {
         let output = job.await;
         (self.job, self.retry_delay) = (None, output.is_err().then_some(OVERLOAD_RETRY_DELAY));
         let output = output?;
-        self.ids
-            .drain(..output.decisions.len() + output.archived_ids.len());
+        self.ids.drain(
+            ..output.decisions.len() + output.archived_ids.len() + output.undecided_ids.len(),
+        );
         Ok(output)
     }
 }
@@ -138,6 +146,7 @@ fn search_ids(
     Ok(LookupOutput {
         decisions,
         archived_ids,
+        undecided_ids: Vec::new(),
         lease: connection.acquire_lease(Resource::Bytes, decoder.decoded_bytes),
     })
 }

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::caller::{Caller, MIN_HEIGHT_TIMEOUT};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
+use crate::feeds::remote_lookup::submit_to_follower;
 use crate::feeds::transaction_tracker::{create_refused_result, create_result};
 use crate::queries::head_state::HeadState;
 use crate::services::Services;
@@ -18,7 +19,18 @@ use crate::services::Services;
 const MEMPOOL_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The states that may answer a submission.
-#[derive(Clone, Copy)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
+)]
 pub struct MinHeights {
     /// No older state admits a transaction.
     pub admission: u64,
@@ -46,6 +58,9 @@ pub async fn admit_transactions(
     min_heights: MinHeights,
 ) -> Vec<TransactionResult> {
     let context = &*caller.context;
+    if let Some(upstream) = context.source.get_upstream() {
+        return submit_to_follower(context, &**upstream, transactions, min_heights).await;
+    }
     let services = match context.get_node_services() {
         Ok(services) => services,
         Err(error) => {
@@ -127,8 +142,10 @@ pub async fn admit_transactions(
 }
 
 /// Returns whether the transaction `id` may be final or expired in `state` or in a certified block.
+/// A gateway cannot rule that out.
 pub fn may_be_decided(context: &Context, state: &HeadState, id: &TransactionId) -> bool {
-    id.expiry_slot() <= state.header.slot
+    context.gateway.is_some()
+        || id.expiry_slot() <= state.header.slot
         || context.source.is_final(state, id)
         || context
             .find_certified_height(id, state.header.height)

@@ -14,6 +14,7 @@ use tokio::time::sleep;
 use crate::caller::{Caller, WAIT_GRACE_PERIOD};
 use crate::delivery::{Inbox, Interest, Subscriber};
 use crate::error::{ApiError, ApiResult};
+use crate::feeds::remote_feed::RemoteFeed;
 use crate::feeds::subscription_wait::{LeasedJson, SubscriptionWait, TopicRange, WaitCause};
 use crate::feeds::transaction_filter::TransactionFilter;
 use crate::limits::{Lease, Resource};
@@ -45,9 +46,11 @@ pub struct Subscription {
     last_height: u64,
     /// Every block below this height is searched. A later one is searched only if it is marked.
     search_end_height: u64,
-    /// The next entry of a block that has been sent in part.
+    /// The position of the next entry of a block that has been sent in part.
     next_index: Option<usize>,
     wait: Option<SubscriptionWait>,
+    /// Present on a gateway.
+    remote: Option<Box<RemoteFeed>>,
     /// The JSON of the next receipt, if a read thread has encoded it.
     large_receipt: Option<LeasedJson>,
     burst_bytes: usize,
@@ -152,14 +155,27 @@ impl Subscription {
         // A feed that resumes with `after` gets what it would have got without the interruption.
         let is_replay =
             (request.from_height).is_some_and(|height| height <= head.chain_state.header.height);
-        let wait = (is_replay && filter.topic.is_some()).then(|| {
-            let range = TopicRange {
-                first_height: next_height,
-                last_height,
-                contract: filter.contract,
-                event: filter.event,
-            };
-            SubscriptionWait::start(caller.clone(), inbox.clone(), WaitCause::TopicCheck(range))
+        let topic_range = (is_replay && filter.topic.is_some()).then_some(TopicRange {
+            first_height: next_height,
+            last_height,
+            contract: filter.contract,
+            event: filter.event,
+        });
+        let detail = request.receipts.unwrap_or_default();
+        let remote = (context.source.get_upstream()).map(|upstream| {
+            Box::new(RemoteFeed::new(
+                upstream.clone(),
+                &filter,
+                detail,
+                should_skip_empty,
+            ))
+        });
+        let wait = (topic_range.is_some() || remote.is_some()).then(|| {
+            let cause = WaitCause::Start(
+                topic_range,
+                remote.as_ref().map(|remote| remote.selector.clone()),
+            );
+            SubscriptionWait::start(caller.clone(), inbox.clone(), cause)
         });
         let subscriber = Arc::new(Subscriber {
             inbox,
@@ -172,7 +188,8 @@ impl Subscription {
             subscriber,
             interests,
             filter,
-            detail: request.receipts.unwrap_or_default(),
+            detail,
+            remote,
             should_skip_empty,
             next_height,
             resume_position: ResumePosition {
@@ -256,6 +273,16 @@ impl Subscription {
             self.checked_generation = output.checked_generation.or(self.checked_generation);
             self.large_receipt = output.large_receipt.or(self.large_receipt.take());
             (self.wait, self.burst_bytes) = (None, 0);
+            if let Some(remote) = &mut self.remote {
+                if let Some(height) = output.covered_height {
+                    // No earlier block has marked this subscription.
+                    self.search_end_height = self.search_end_height.max(height);
+                    remote.covered_height = height;
+                }
+                if let Some((height, block)) = output.search {
+                    (self.next_height, remote.fetched_block) = (height, block);
+                }
+            }
         }
         while self.skip_unmarked_blocks(max_height) {
             let loaded_block = loaded_block.take();
@@ -278,19 +305,18 @@ impl Subscription {
             }
             let key = self.get_key();
             if !key.is_some_and(|key| context.source.postings.lacks_key(height, key)) {
-                let Some(block) = loaded_block.or_else(|| context.source.get_cached_block(height))
-                else {
-                    let field = key.map(|key| key.field);
-                    return Ok(self.start_wait(WaitCause::StoredBlock { height, field }));
+                let Some(block) = loaded_block.or_else(|| self.find_block(height)) else {
+                    return Ok(self.start_load(height, max_height));
                 };
-                let start_index = self.next_index.unwrap_or(0);
+                let context = &self.caller.context;
+                let start_index = block.find_position(self.next_index.unwrap_or(0));
                 let index = self
                     .filter
                     .find_match(&context.source, &block, start_index)?;
                 if let Some(index) = index.filter(|index| self.needs_read_thread(&block, *index)) {
                     let detail = self.detail;
                     return Ok(self.start_wait(WaitCause::LargeReceipt {
-                        height,
+                        block,
                         index,
                         detail,
                     }));
@@ -335,6 +361,29 @@ impl Subscription {
             self.checked_generation = Some(self.caller.context.source.get_head().generation);
         }
         Ok(after)
+    }
+
+    /// Returns the block at `height`, if it is in memory with every entry that can match.
+    fn find_block(&mut self, height: u64) -> Option<Arc<IndexedBlock>> {
+        let get_cached_block = || self.caller.context.source.get_cached_block(height);
+        match &mut self.remote {
+            Some(remote) => (remote.get_fetched_block(height))
+                .or_else(|| get_cached_block().filter(|_| height >= remote.covered_height)),
+            None => get_cached_block(),
+        }
+    }
+
+    fn start_load(&mut self, height: u64, max_height: u64) -> Step {
+        let field = self.get_key().map(|key| key.field);
+        let cause = match &self.remote {
+            Some(remote) => {
+                let heights = (height, max_height.min(self.last_height));
+                let should_skip_empty = self.should_skip_empty && !self.is_within_block();
+                WaitCause::RemoteBlock(remote.create_search(heights, should_skip_empty))
+            }
+            None => WaitCause::StoredBlock { height, field },
+        };
+        self.start_wait(cause)
     }
 
     fn start_wait(&mut self, cause: WaitCause) -> Step {
@@ -390,7 +439,7 @@ impl Subscription {
                     .find_match(&context.source, block, current_index + 1)?;
                 text.extend(index.map(|_| b','));
             }
-            self.next_index = index;
+            self.next_index = index.map(|index| block.get_position(index));
             if index.is_none() {
                 text.extend_from_slice(b"]}");
             }
@@ -399,6 +448,7 @@ impl Subscription {
         if is_last {
             self.next_height += 1;
             self.resume_position = reference.into();
+            (self.remote.iter_mut()).for_each(|remote| remote.fetched_block = None);
         }
         self.burst_bytes += text.len();
         Ok(Chunk {

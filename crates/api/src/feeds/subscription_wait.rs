@@ -16,8 +16,10 @@ use crate::caller::Caller;
 use crate::context::Context;
 use crate::delivery::Inbox;
 use crate::error::{ApiError, ApiResult};
+use crate::feeds::remote_feed::{SearchOutput, fetch_block, retry_request};
 use crate::health::BootTime;
 use crate::limits::{Lease, Resource};
+use crate::link::{BlockSearch, Selector};
 use crate::queries::branch_check::{check_cached_block, check_stored_block, report_mismatch};
 use crate::queries::final_head::FinalHead;
 use crate::queries::indexed_block::IndexedBlock;
@@ -29,19 +31,21 @@ const BLOCK_RETENTION: Duration = Duration::from_millis(100);
 
 pub type LeasedJson = (Vec<u8>, Lease);
 
-#[derive(Clone, Copy)]
 pub enum WaitCause {
     BulkTurn,
     Memory,
     /// The check that a block is on this node's branch. The client had seen it at the given time.
     BranchCheck(BlockReference, BootTime),
-    TopicCheck(TopicRange),
+    /// What precedes the first block: the check of a replay by topic, and on a gateway the height from
+    /// which its blocks have the entries of the selector.
+    Start(Option<TopicRange>, Option<Selector>),
+    RemoteBlock(BlockSearch),
     StoredBlock {
         height: u64,
         field: Option<FilterField>,
     },
     LargeReceipt {
-        height: u64,
+        block: Arc<IndexedBlock>,
         index: usize,
         detail: ReceiptDetail,
     },
@@ -60,6 +64,8 @@ pub struct TopicRange {
 pub struct WaitOutput {
     /// The generation of the head against which a branch check has passed.
     pub checked_generation: Option<u64>,
+    pub covered_height: Option<u64>,
+    pub search: Option<SearchOutput>,
     pub block: Weak<IndexedBlock>,
     pub large_receipt: Option<LeasedJson>,
 }
@@ -121,40 +127,30 @@ async fn resolve_cause(
         WaitCause::BranchCheck(block, request_time) => {
             output.checked_generation = Some(check_branch(caller, block, request_time).await?);
         }
-        WaitCause::TopicCheck(range) => {
-            let check = move |caller: &Caller| check_topics(&caller.context, range);
-            caller
-                .run_subscription_read(Some(range.first_height), check)
-                .await?;
+        WaitCause::Start(range, selector) => {
+            if let Some(range) = range {
+                let check = move |caller: &Caller| check_topics(&caller.context, range);
+                caller
+                    .run_subscription_read(Some(range.first_height), check)
+                    .await?;
+            }
+            if let Some((selector, upstream)) = selector.zip(context.source.get_upstream()) {
+                let request = || upstream.get_covered_height(selector.clone());
+                output.covered_height = Some(retry_request(request).await?);
+            }
         }
         WaitCause::StoredBlock { height, field } => {
-            // A certified block that has left the cache is readable again once it is applied.
-            context.source.wait_for_height(height).await;
-            let read = move |Caller { context, .. }: &Caller| {
-                let block = context.source.load_delivered_block(height)?;
-                if let Some(field) = field {
-                    context.source.get_postings(&block, field)?;
-                }
-                Ok(block)
-            };
-            let load = (context.block_loader).share_load(height, field, || {
-                caller.run_subscription_read(Some(height), read)
-            });
-            *retained_block = Some(load.await?);
+            *retained_block = Some(caller.load_stored_block(height, field).await?);
         }
+        WaitCause::RemoteBlock(search) => output.search = Some(fetch_block(caller, search).await?),
         WaitCause::LargeReceipt {
-            height,
+            block,
             index,
             detail,
         } => {
-            let cached_block = context.source.get_cached_block(height);
-            let load_height = cached_block.is_none().then_some(height);
-            let encode = move |caller: &Caller| {
-                let block = (cached_block.clone())
-                    .map_or_else(|| caller.context.source.load_delivered_block(height), Ok)?;
-                encode_large_receipt(caller, block, index, detail)
-            };
-            let (block, receipt) = caller.run_subscription_read(load_height, encode).await?;
+            let encode =
+                move |caller: &Caller| encode_large_receipt(caller, block.clone(), index, detail);
+            let (block, receipt) = caller.run_subscription_read(None, encode).await?;
             (*retained_block, output.large_receipt) = (Some(block), Some(receipt));
         }
     }

@@ -21,8 +21,8 @@ pub struct TransactionFilter {
 }
 
 impl TransactionFilter {
-    /// Returns the keys that every matching entry has, the most selective first.
-    pub fn list_keys(&self) -> SmallVec<[FilterKey; 5]> {
+    /// Returns the fields that are set, the most selective first.
+    pub fn iter_values(&self) -> impl Iterator<Item = (FilterField, &str)> {
         let get_value = |field| match field {
             FilterField::Topic => self.topic.as_deref(),
             FilterField::Sender => self.sender.as_ref().map(Name::as_str),
@@ -30,9 +30,15 @@ impl TransactionFilter {
             FilterField::Action => self.action.as_ref().map(Name::as_str),
             FilterField::Contract => self.contract.as_ref().map(Name::as_str),
         };
-        (FilterField::ALL.into_iter())
-            .filter_map(|field| Some(FilterKey::new(field, get_value(field)?)))
-            .collect()
+        (FilterField::ALL.into_iter()).filter_map(move |field| Some((field, get_value(field)?)))
+    }
+
+    /// Returns the keys that every matching entry has, the most selective first.
+    pub fn list_keys(&self) -> SmallVec<[FilterKey; 5]> {
+        (self
+            .iter_values()
+            .map(|(field, value)| FilterKey::new(field, value)))
+        .collect()
     }
 
     /// Returns the first index from `start_index` on whose entry matches.

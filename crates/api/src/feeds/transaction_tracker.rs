@@ -48,6 +48,8 @@ struct WatchedTransaction {
     /// The calls of `watch_transaction` that have not been withdrawn.
     request_count: u64,
     needs_lookup: bool,
+    /// On a gateway: whether its follower has the transaction in its mempool.
+    is_pending: bool,
     _lease: Lease,
 }
 
@@ -75,21 +77,38 @@ impl TransactionTracker {
     /// `is_admitted` means that this node holds the transaction, or refuses it at once.
     pub fn watch_transaction(&mut self, id: TransactionId, is_admitted: bool) {
         let caller = &self.caller;
+        // Only a submission or a lookup makes a gateway's follower watch an id.
+        let mut notice = Notice::Search(id);
         let watched = self.watched.entry(id).or_insert_with(|| {
+            if !is_admitted {
+                notice = Notice::Lookup(id);
+            }
             caller.context.delivery.add_watcher(id, &self.inbox);
             WatchedTransaction {
                 request_count: 0,
                 needs_lookup: false,
+                is_pending: false,
                 _lease: (caller.connection).acquire_wait_lease(RESULT_BYTES, is_admitted),
             }
         });
         watched.request_count += 1;
-        self.notices.push_back(Notice::Search(id));
+        self.notices.push_back(notice);
+    }
+
+    /// Returns whether a gateway's lookup has found `id` in the mempool of its follower.
+    pub fn is_pending_upstream(&self, id: &TransactionId) -> bool {
+        self.watched
+            .get(id)
+            .is_some_and(|watched| watched.is_pending)
     }
 
     /// Undoes one call of [`Self::watch_transaction`]. Returns false if `id` has a decision instead.
     pub fn withdraw_transaction(&mut self, id: TransactionId) -> bool {
-        let Some(watched) = (self.watched.get_mut(&id)).filter(|entry| !entry.needs_lookup) else {
+        // A gateway also looks up undecided ids, for the calls that were not submissions.
+        let is_gateway = self.caller.context.gateway.is_some();
+        let Some(watched) = (self.watched.get_mut(&id))
+            .filter(|entry| !entry.needs_lookup || (is_gateway && entry.request_count > 1))
+        else {
             return false;
         };
         watched.request_count -= 1;
@@ -157,13 +176,20 @@ impl TransactionTracker {
             self.inbox.signal.notified().await;
             return Ok(());
         };
-        let (mut decisions, lease) = tokio::select! {
+        let mut output = tokio::select! {
             output = lookups.wait_for_decisions(&self.caller, self.detail) => output?,
             () = self.inbox.signal.notified() => return Ok(()),
         };
         self.lookups.take_if(|lookups| lookups.is_empty());
-        decisions.reverse();
-        self.looked_up = Some((decisions, lease));
+        for (id, is_pending) in output.undecided_ids {
+            if let Some(watched) = self.watched.get_mut(&id) {
+                (watched.needs_lookup, watched.is_pending) = (false, is_pending);
+                // A notice that arrived during the lookup was dropped.
+                self.notices.push_back(Notice::Search(id));
+            }
+        }
+        output.decisions.reverse();
+        self.looked_up = Some((output.decisions, output.lease));
         Ok(())
     }
 
@@ -192,8 +218,18 @@ impl TransactionTracker {
                         &mut decoder,
                     ))
                 }
-                Notice::Search(id) => {
-                    search_recent_blocks(context, id, self.inbox.accepts_unapplied, self.detail)
+                Notice::Search(id) | Notice::Lookup(id) => {
+                    let needs_follower =
+                        context.gateway.is_some() && matches!(notice, Notice::Lookup(_));
+                    match search_recent_blocks(
+                        context,
+                        id,
+                        self.inbox.accepts_unapplied,
+                        self.detail,
+                    ) {
+                        Search::Undecided if needs_follower => Search::NeedsLookup,
+                        search => search,
+                    }
                 }
             };
             match search {

@@ -10,7 +10,9 @@ use std::time::Duration;
 pub use self::arrival::{ArrivalEstimator, BootTime};
 
 /// Where a node stands relative to the chain's final blocks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize,
+)]
 pub enum SyncPhase {
     /// It has not caught up since its start.
     #[default]

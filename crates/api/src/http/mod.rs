@@ -6,6 +6,7 @@ pub(crate) mod consistency;
 pub(crate) mod dispatch;
 pub(crate) mod drain;
 pub(crate) mod extract;
+pub(crate) mod gateway_routing;
 pub(crate) mod io_threads;
 pub(crate) mod pinned_state;
 pub(crate) mod request_body;

@@ -48,18 +48,32 @@ impl RequestScope {
                 past: None,
             });
         };
-        let services = self.context.get_node_services()?;
-        if let Some(past) = services.state_store.read_state_at(height)?
-            && let Some(header) = services.history.read_header(height)?
-        {
+        let (past, first_height) = match self.context.source.get_upstream() {
+            Some(upstream) => {
+                let past = upstream.read_state(height)?;
+                (
+                    past.map(|past| (past.header.slot, StateView::Remote(past.state))),
+                    None,
+                )
+            }
+            None => {
+                let services = self.context.get_node_services()?;
+                let past = match services.state_store.read_state_at(height)? {
+                    Some(past) => (services.history.read_header(height)?)
+                        .map(|header| (header.slot, StateView::Past(past.into()))),
+                    None => None,
+                };
+                (past, services.state_store.get_first_readable_height())
+            }
+        };
+        if let Some((slot, past)) = past {
             return Ok(PinnedState {
                 height,
-                slot: header.slot,
-                past: Some(StateView::Past(past.into())),
+                slot,
+                past: Some(past),
             });
         }
-        let first_height =
-            (services.state_store.get_first_readable_height()).unwrap_or(header.height);
+        let first_height = first_height.unwrap_or(header.height);
         let message = format!(
             "this node keeps the state from height {first_height} on, not at height {height}; start again without `height`"
         );

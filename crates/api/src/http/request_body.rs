@@ -38,6 +38,10 @@ pub struct RequestBody {
 }
 
 impl RequestBody {
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     pub async fn receive(
         context: &Context,
         connection: &Arc<Connection>,

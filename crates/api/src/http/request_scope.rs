@@ -14,7 +14,7 @@ use crate::caller::Caller;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::http::consistency::Requirements;
-use crate::limits::{Connection, Flow};
+use crate::limits::Connection;
 use crate::payload::Payload;
 use crate::queries::final_head::FinalHead;
 
@@ -51,6 +51,13 @@ impl ResponseFreshness {
         let freshness = head.check_freshness(self.allows_stale);
         *self.recorded.lock() = freshness.as_ref().ok().cloned();
         freshness.map(drop)
+    }
+
+    /// Names the block of a follower's answer in place of that of the recorded head.
+    pub fn record_position(&self, height: u64, slot: u64) {
+        if let Some(freshness) = &mut *self.recorded.lock() {
+            (freshness.height, freshness.slot) = (height, slot);
+        }
     }
 
     pub fn take_recorded(&self) -> Option<Freshness> {
@@ -112,7 +119,9 @@ impl RequestScope {
     {
         // Each route has its own closure type, and so is one kind of work.
         let kind = std::any::TypeId::of::<Read>();
-        let flow = Flow::new(self.client, kind, self.connection.id);
+        let flow = self
+            .connection
+            .create_flow(self.client, kind, self.connection.id);
         let context = self.context.clone();
         let job = move || {
             self.connection.block_for_room()?;

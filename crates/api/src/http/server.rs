@@ -57,7 +57,7 @@ const MAX_SEGMENT_BYTES: u32 = 16 << 10;
 
 pub async fn serve_connections(context: Arc<Context>, listener: TcpListener) -> io::Result<()> {
     let server = Arc::new(Server {
-        router: create_router(),
+        router: create_router(context.gateway.is_some()),
         cors: create_cors_layer(&context.config.cors_origins)?,
         context: context.clone(),
     });

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use meterchain_types::{Block, TransactionId};
+use meterchain_types::TransactionId;
 use parking_lot::RwLock;
 
 use crate::queries::indexed_block::IndexedBlock;
@@ -34,15 +34,16 @@ impl BlockCache {
 
     /// Returns the cached form of `block`, which keeps its indexes if it was inserted before. Only
     /// [`Self::evict_blocks`] keeps the limit of bytes.
-    pub fn insert_block(&self, block: &Block) -> Arc<IndexedBlock> {
-        let height = block.header.height;
+    pub fn insert_block(&self, block: IndexedBlock) -> Arc<IndexedBlock> {
+        let height = block.block.header.height;
         let mut blocks = self.blocks.write();
         if let Some(cached) = blocks.iter().find(|cached| cached.height == height)
-            && cached.block.block.header == block.header
+            && cached.block.block.header == block.block.header
         {
+            cached.block.merge_certificate(&block);
             return cached.block.clone();
         }
-        let block = Arc::new(IndexedBlock::new(block.clone()));
+        let block = Arc::new(block);
         let evicted = (blocks.len() == MAX_BLOCK_COUNT).then(|| blocks.pop_back());
         blocks.push_front(CachedBlock {
             height,

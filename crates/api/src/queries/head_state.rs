@@ -54,7 +54,6 @@ pub trait RemoteState: StateReader + Send + Sync {
 pub enum StateView {
     Latest(State),
     Past(Arc<PastState>),
-    #[expect(dead_code, reason = "the gateway role will construct it")]
     Remote(Arc<dyn RemoteState>),
 }
 

@@ -7,8 +7,11 @@ use std::sync::{Arc, OnceLock};
 use ahash::HashMap;
 use meterchain_models::ReceiptDetail;
 use meterchain_storage::BlockTotals;
-use meterchain_types::{Block, BlockEntry, LocalFault, TransactionId};
+use meterchain_types::{
+    Block, BlockEntry, Certificate, FinalBlock, LocalFault, Name, ReceiptTree, TransactionId,
+};
 
+use crate::link::ProvenBlock;
 use crate::payload::append_json;
 use crate::queries::postings::{FilterField, Postings};
 use crate::queries::receipts::{FinalEntry, ReceiptDecoder, summarize_block};
@@ -22,7 +25,14 @@ const MAX_INLINE_ENTRY_BYTES: usize = 8 << 10;
 type ReceiptTexts = Box<[OnceLock<Box<[u8]>>]>;
 
 pub struct IndexedBlock {
+    /// On a gateway it has only some of the entries.
     pub block: Block,
+    /// On a gateway: the index of each entry in the whole block.
+    positions: Option<Box<[u32]>>,
+    certificate: OnceLock<Certificate>,
+    totals: OnceLock<BlockTotals>,
+    has_system_call: OnceLock<bool>,
+    receipt_tree: OnceLock<ReceiptTree>,
     byte_count: OnceLock<usize>,
     indexes_by_id: OnceLock<HashMap<TransactionId, usize>>,
     postings: [OnceLock<Arc<Postings>>; FilterField::ALL.len()],
@@ -32,9 +42,35 @@ pub struct IndexedBlock {
 }
 
 impl IndexedBlock {
-    pub fn new(block: Block) -> Self {
+    pub fn from_final(block: &FinalBlock) -> Self {
+        Self {
+            certificate: (block.certificate.clone()).map_or_else(OnceLock::new, OnceLock::from),
+            ..Self::new(block.block.clone())
+        }
+    }
+
+    /// Returns a gateway's part of a block.
+    pub fn from_part(proven: &ProvenBlock) -> Self {
+        let totals = BlockTotals {
+            transaction_count: proven.proof.entry_count.into(),
+            charged_us: proven.charged_us,
+        };
+        Self {
+            positions: Some(proven.proof.indexes[..].into()),
+            totals: totals.into(),
+            has_system_call: proven.has_system_call.into(),
+            ..Self::new(proven.block.clone())
+        }
+    }
+
+    fn new(block: Block) -> Self {
         Self {
             block,
+            positions: None,
+            certificate: OnceLock::new(),
+            totals: OnceLock::new(),
+            has_system_call: OnceLock::new(),
+            receipt_tree: OnceLock::new(),
             byte_count: OnceLock::new(),
             indexes_by_id: OnceLock::new(),
             postings: Default::default(),
@@ -49,7 +85,60 @@ impl IndexedBlock {
         *(self.byte_count).get_or_init(|| sizes.sum::<usize>() + ENTRY_OVERHEAD_BYTES)
     }
 
+    pub fn is_partial(&self) -> bool {
+        self.positions.is_some()
+    }
+
+    /// Returns the index in the whole block of the entry at `index`. Two parts agree on it.
+    pub fn get_position(&self, index: usize) -> usize {
+        (self.positions.as_ref()).map_or(index, |positions| positions[index] as usize)
+    }
+
+    /// Returns the index of the first entry at or after `position`.
+    pub fn find_position(&self, position: usize) -> usize {
+        (self.positions.as_ref()).map_or(position, |positions| {
+            positions.partition_point(|other| (*other as usize) < position)
+        })
+    }
+
+    pub fn get_certificate(&self) -> Option<&Certificate> {
+        self.certificate.get()
+    }
+
+    /// Takes the certificate of another copy of this block.
+    pub fn merge_certificate(&self, other: &Self) {
+        if let Some(certificate) = other.get_certificate() {
+            self.certificate.get_or_init(|| certificate.clone());
+        }
+    }
+
+    pub fn get_totals(&self) -> BlockTotals {
+        *self.totals.get_or_init(|| {
+            let mut totals = BlockTotals::default();
+            (self.block.entries.iter()).for_each(|entry| totals.add_receipt(&entry.receipt));
+            totals
+        })
+    }
+
+    pub fn has_system_call(&self) -> bool {
+        let is_system_call = |entry: &BlockEntry| entry.transaction.contract == Name::SYSTEM;
+        *(self.has_system_call).get_or_init(|| self.block.entries.iter().any(is_system_call))
+    }
+
+    pub fn has_receipt_tree(&self) -> bool {
+        self.receipt_tree.get().is_some()
+    }
+
+    pub fn get_receipt_tree(&self) -> &ReceiptTree {
+        (self.receipt_tree).get_or_init(|| ReceiptTree::build(&self.block.entries))
+    }
+
     pub fn find_entry(&self, id: &TransactionId) -> Option<FinalEntry<'_>> {
+        let entry = &self.block.entries[self.find_index(id)?];
+        Some(FinalEntry::new(&self.block, entry))
+    }
+
+    pub fn find_index(&self, id: &TransactionId) -> Option<usize> {
         let entries = &self.block.entries;
         let indexes_by_id = (self.indexes_by_id).get_or_init(|| {
             entries
@@ -58,10 +147,7 @@ impl IndexedBlock {
                 .zip(0..)
                 .collect()
         });
-        Some(FinalEntry::new(
-            &self.block,
-            &entries[*indexes_by_id.get(id)?],
-        ))
+        indexes_by_id.get(id).copied()
     }
 
     pub fn get_or_build_postings(
@@ -80,8 +166,7 @@ impl IndexedBlock {
     /// Returns the JSON object of the block without `transactions`.
     pub fn get_summary_text(&self) -> &[u8] {
         self.summary_text.get_or_init(|| {
-            let (mut text, mut totals) = (Vec::new(), BlockTotals::default());
-            (self.block.entries.iter()).for_each(|entry| totals.add_receipt(&entry.receipt));
+            let (mut text, totals) = (Vec::new(), self.get_totals());
             append_json(&mut text, &summarize_block(&self.block.header, totals));
             text
         })

@@ -15,7 +15,19 @@ const MAX_CACHED_BYTES: usize = 8 << 20;
 const CACHE_ENTRY_OVERHEAD_BYTES: usize = 1 << 10;
 
 /// A field of a filter, from the most selective to the least.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Debug,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
+)]
+#[expect(missing_docs, reason = "the variants are the fields of a subscription")]
 pub enum FilterField {
     Topic,
     Sender,
@@ -25,6 +37,7 @@ pub enum FilterField {
 }
 
 impl FilterField {
+    /// Every field, in that order.
     pub const ALL: [Self; 5] = [
         Self::Topic,
         Self::Sender,

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meterchain_chain::ChainState;
 use meterchain_models::BlockReference;
 use meterchain_storage::HistoryStore;
-use meterchain_types::{FinalBlock, LocalFault, Name, SignedHeader, TransactionId};
+use meterchain_types::{Lineage, LocalFault, Name, SignedHeader, TransactionId};
 use parking_lot::Mutex;
 use serde_json::json;
 use tokio::sync::watch;
@@ -20,15 +19,23 @@ use crate::queries::head_state::HeadState;
 use crate::queries::indexed_block::IndexedBlock;
 use crate::queries::postings::{FilterField, Postings, PostingsCache};
 use crate::queries::topic_coverage::{TopicCoverage, TopicCoverageCache};
+use crate::upstream::Upstream;
 
 /// About 130,000 transactions, which covers resends after 3 s at 40,000 a second. Without subscribers
 /// they take half of this.
 const MAX_RECENT_BLOCK_BYTES: usize = 144 << 20;
 const MAX_STORED_BLOCK_BYTES: usize = 48 << 20;
 
+/// Where blocks come from that are not in memory.
+pub enum BlockOrigin {
+    History(HistoryStore),
+    Followers(Arc<dyn Upstream>),
+}
+
 pub struct StateSource {
-    /// `None` on a gateway.
-    history: Option<HistoryStore>,
+    origin: BlockOrigin,
+    /// Changes after blocks were delivered or applied.
+    pub progress: watch::Sender<()>,
     head: watch::Sender<Arc<FinalHead>>,
     arrivals: Mutex<ArrivalEstimator>,
     /// The latest final blocks, including certified ones that are not applied yet.
@@ -42,7 +49,8 @@ pub struct StateSource {
 
 impl StateSource {
     pub fn new(
-        history: HistoryStore,
+        origin: BlockOrigin,
+        lineage: Lineage,
         chain_state: HeadState,
         max_age: Duration,
         read_boot_time: Arc<dyn Fn() -> BootTime + Send + Sync>,
@@ -50,7 +58,7 @@ impl StateSource {
         Self {
             head: watch::Sender::new(Arc::new(FinalHead {
                 chain_state,
-                lineage: history.get_lineage(),
+                lineage,
                 report: SyncPhase::Starting.into(),
                 generation: 0,
                 due_time: read_boot_time(),
@@ -63,18 +71,41 @@ impl StateSource {
             postings: PostingsCache::default(),
             abis: AbiCache::default(),
             topic_coverage: TopicCoverageCache::default(),
-            history: Some(history),
+            origin,
+            progress: watch::Sender::new(()),
         }
     }
 
     /// Returns the stored blocks. It fails on a gateway.
     pub fn get_history(&self) -> ApiResult<&HistoryStore> {
-        self.history.as_ref().ok_or_else(ApiError::not_on_gateway)
+        match &self.origin {
+            BlockOrigin::History(history) => Ok(history),
+            BlockOrigin::Followers(_) => Err(ApiError::not_on_gateway()),
+        }
+    }
+
+    /// Returns the followers of a gateway.
+    pub fn get_upstream(&self) -> Option<&Arc<dyn Upstream>> {
+        match &self.origin {
+            BlockOrigin::History(_) => None,
+            BlockOrigin::Followers(upstream) => Some(upstream),
+        }
+    }
+
+    pub fn require_upstream(&self) -> ApiResult<&Arc<dyn Upstream>> {
+        (self.get_upstream()).ok_or_else(|| ApiError::internal("this node is not a gateway"))
+    }
+
+    pub fn get_max_delay(&self) -> Option<Duration> {
+        self.arrivals.lock().max_delay
     }
 
     /// Returns the header at `height`, if the history has it. It needs a read thread.
     pub fn read_header(&self, height: u64) -> ApiResult<Option<Arc<SignedHeader>>> {
-        Ok(self.get_history()?.read_header(height)?.map(Arc::new))
+        match &self.origin {
+            BlockOrigin::History(history) => Ok(history.read_header(height)?.map(Arc::new)),
+            BlockOrigin::Followers(upstream) => upstream.read_header(height),
+        }
     }
 
     /// Returns whether `state` is known to include the transaction `id`, which it is until its expiry.
@@ -88,8 +119,17 @@ impl StateSource {
         }
     }
 
-    pub fn publish_final(&self, block: &FinalBlock, chain_state: &ChainState) {
-        let is_child = block.block.header.parent_id == self.get_head().chain_state.header.id();
+    /// Moves the head to `state`, which follows the consecutive `blocks`. A gateway also passes the
+    /// age that its follower gives the state, and that follower's report.
+    pub fn publish_final(
+        &self,
+        blocks: Vec<IndexedBlock>,
+        state: HeadState,
+        follower_health: Option<(Duration, SyncReport)>,
+    ) {
+        let head_id = self.get_head().chain_state.header.id();
+        let is_child =
+            (blocks.first()).is_some_and(|first| first.block.header.parent_id == head_id);
         if !is_child {
             self.recent_blocks.clear_blocks();
             self.stored_blocks.clear_blocks();
@@ -97,18 +137,23 @@ impl StateSource {
             self.abis.clear_slots();
         }
         // Whoever sees the new head then finds its block.
-        self.recent_blocks.insert_block(&block.block);
-        let lineage = self
-            .history
-            .as_ref()
-            .map(HistoryStore::get_lineage)
-            .unwrap_or_default();
+        for block in blocks {
+            self.recent_blocks.insert_block(block);
+        }
+        let lineage = match &self.origin {
+            BlockOrigin::History(history) => history.get_lineage(),
+            BlockOrigin::Followers(_) => self.get_head().lineage.clone(),
+        };
         self.update_head(|head| {
             head.lineage = lineage;
-            let (slot, now) = (chain_state.header.slot, (head.read_boot_time)());
+            let (slot, now) = (state.header.slot, (head.read_boot_time)());
             head.due_time = self.arrivals.lock().estimate_due_time(slot, now);
+            if let Some((age, report)) = follower_health {
+                head.due_time = head.due_time.min(now.saturating_sub(age));
+                head.report = report;
+            }
             head.generation += u64::from(!is_child);
-            head.chain_state = chain_state.clone().into();
+            head.chain_state = state;
         });
     }
 
@@ -169,12 +214,15 @@ impl StateSource {
     }
 
     pub fn is_archived(&self, height: u64) -> bool {
-        (self.history.as_ref()).is_some_and(|history| history.is_only_in_archive(height))
+        matches!(&self.origin, BlockOrigin::History(history) if history.is_only_in_archive(height))
     }
 
     /// Returns the height of the oldest stored block.
     pub fn get_first_height(&self) -> ApiResult<u64> {
-        Ok(self.get_history()?.get_first_height()?.unwrap_or(0))
+        match &self.origin {
+            BlockOrigin::History(history) => Ok(history.get_first_height()?.unwrap_or(0)),
+            BlockOrigin::Followers(upstream) => Ok(upstream.get_first_height()),
+        }
     }
 
     /// Returns the block at `height` from memory, or else from the history.
@@ -184,7 +232,10 @@ impl StateSource {
                 return Ok(Some(block));
             }
             let block = history.read_block(height)?;
-            let block = block.map(|block| self.stored_blocks.insert_block(&block.block));
+            let block = block.map(|block| {
+                self.stored_blocks
+                    .insert_block(IndexedBlock::from_final(&block))
+            });
             self.stored_blocks.evict_blocks(u64::MAX);
             Ok(block)
         })
@@ -245,7 +296,10 @@ impl StateSource {
         block.get_or_build_postings(field, || {
             let state = &self.get_head().chain_state;
             let postings = Arc::new(Postings::build(&self.abis, state, &block.block, field)?);
-            (self.postings).insert_postings(block.block.header.height, postings.clone());
+            // A part of a block says nothing about the keys that it lacks.
+            if !block.is_partial() {
+                (self.postings).insert_postings(block.block.header.height, postings.clone());
+            }
             Ok(postings)
         })
     }

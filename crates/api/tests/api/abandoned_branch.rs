@@ -229,7 +229,7 @@ fn certified_block_of_another_branch_joins_no_feed() {
         let foreign = abandon_blocks(&mut server, 2).remove(1);
         let mut socket = server.open_socket("allow_stale=true").await;
         socket.start_subscription(1, json!({})).await;
-        server.api.publish_certified(&foreign.block);
+        server.api.publish_certified(&foreign);
         for _ in 0..2 {
             let expected = server.finalize_block(&[]).block.header.id();
             let message = socket.receive_message("block").await;

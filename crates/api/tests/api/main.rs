@@ -6,6 +6,8 @@ mod answer_height;
 mod fair_shares;
 mod faulty_disk;
 mod feeds;
+mod gateway_fixture;
+mod gateways;
 mod incarnations;
 mod limits;
 mod openapi;

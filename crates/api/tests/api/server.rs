@@ -28,6 +28,7 @@ use crate::faulty_disk::FaultyDisk;
 const TEST_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// `player6` has the largest allowance and usage; `player7` has used all of its allowance.
+#[derive(Clone)]
 pub struct TestServer {
     pub api: Api,
     pub chain: TestChain,
@@ -299,7 +300,7 @@ impl TestServer {
     ) -> (FinalBlock, ChainState) {
         let block = self.chain.append_final_block(transactions);
         assert_eq!(block.block.entries.len(), transactions.len());
-        self.api.publish_certified(&block.block);
+        self.api.publish_certified(&block);
         (block, self.chain.head.clone())
     }
 

@@ -27,6 +27,9 @@ pub struct CreationOptions {
     /// The number of followers, f0... [default: 0]
     #[arg(long, value_name = "N")]
     pub followers: Option<u16>,
+    /// The number of gateways, g0..., which hold players' connections in front of the followers [default: 0]
+    #[arg(long, value_name = "N")]
+    pub gateways: Option<u16>,
     /// The number of nodes, s0..., that have producer keys but are not yet in the producer set [default: 0]
     #[arg(long, value_name = "N")]
     pub standbys: Option<u16>,
@@ -66,6 +69,7 @@ impl CreationOptions {
             producer_count: self.producers.unwrap_or(21),
             standby_count: self.standbys.unwrap_or(0),
             follower_count: self.followers.unwrap_or(0),
+            gateway_count: self.gateways.unwrap_or(0),
             worker_threads: self.worker_threads,
             placement,
             regions: (self.regions.as_deref().map(RegionLayout::load)).transpose()?,
@@ -96,6 +100,7 @@ impl CreationOptions {
             (Role::Producer, self.producers),
             (Role::Standby, self.standbys),
             (Role::Follower, self.followers),
+            (Role::Gateway, self.gateways),
         ] {
             let count = devnet
                 .nodes()

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meterchain_types::{Block, FinalBlock};
+use meterchain_types::FinalBlock;
 use tokio::sync::{mpsc, watch};
 
 use super::queue::{FrameQueue, FrameQueueReceiver};
@@ -52,7 +52,7 @@ struct Child {
 
 /// The parent, the children and the recent blocks. No method waits for a peer.
 pub(crate) struct Tree {
-    pub block_observer: Box<dyn Fn(&Block) + Send>,
+    pub block_observer: Box<dyn Fn(&FinalBlock) + Send>,
     node_id: NodeId,
     limits: NetworkLimits,
     status: watch::Sender<NetworkStatus>,
@@ -219,7 +219,7 @@ impl Tree {
         if !self.is_producer && self.recent.insert_segment(segment.clone()) {
             self.send_to_children(|| segment.get_frame());
             for final_block in &segment.blocks {
-                (self.block_observer)(&final_block.block);
+                (self.block_observer)(final_block);
             }
         }
     }

@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::get;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 use utoipa::OpenApi;
@@ -39,6 +39,8 @@ use crate::http::consistency::{
     AGE_MS, ALLOW_STALE, CHAIN_ID, EPOCH, HEIGHT, INCARNATION, MIN_HEIGHT, PROTOCOL_VERSION,
     REFUSAL_HEIGHT, SLOT, STALE,
 };
+use crate::http::gateway_routing::{VERIFIED, route_request};
+use crate::link::{LINK_PATH, open_link};
 use crate::payload::JSON;
 
 const CORS_PREFLIGHT_LIFETIME: Duration = Duration::from_secs(3_600);
@@ -77,11 +79,15 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(rows::get_row))
 }
 
-pub fn create_router() -> Router {
+pub fn create_router(is_gateway: bool) -> Router {
     static DOCUMENT: LazyLock<String> =
         LazyLock::new(|| openapi::render_document(list_routes().into_openapi()));
     let (router, document) = list_routes().split_for_parts();
     let parameters = Arc::new(parameters::list_query_parameters(&document));
+    let router = match is_gateway {
+        true => router.route_layer(from_fn(route_request)),
+        false => router,
+    };
     router
         .route_layer(from_fn_with_state(
             parameters,
@@ -91,6 +97,7 @@ pub fn create_router() -> Router {
             "/openapi.json",
             get(async || ([(header::CONTENT_TYPE, JSON)], DOCUMENT.as_str())),
         )
+        .route(LINK_PATH, get(open_link))
         .merge(web::create_router())
         .fallback(async |uri: Uri| {
             ApiError::not_found(format!(
@@ -148,6 +155,7 @@ pub fn create_cors_layer(origins: &[String]) -> io::Result<Option<CorsLayer>> {
                 REFUSAL_HEIGHT,
                 STALE,
                 AGE_MS,
+                VERIFIED,
                 header::RETRY_AFTER,
             ])
             .max_age(CORS_PREFLIGHT_LIFETIME),

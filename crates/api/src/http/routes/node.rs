@@ -10,6 +10,7 @@ use meterchain_types::{
 };
 use serde_json::json;
 
+use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::http::request_scope::RequestScope;
 
@@ -18,11 +19,14 @@ use crate::http::request_scope::RequestScope;
 pub async fn get_status(
     RequestScope { context, head, .. }: RequestScope,
 ) -> ApiResult<Json<NodeStatus>> {
-    let (services, header) = (context.get_node_services()?, &head.chain_state.header);
-    let (freshness, mempool) = (head.get_freshness(), services.mempool.get_status());
+    let (services, header) = (context.get_node_services().ok(), &head.chain_state.header);
+    let mempool = services.map(|services| services.mempool.get_status());
+    let (freshness, upstream) = (head.get_freshness(), context.source.get_upstream());
     let first_height = context.source.get_first_height()?;
+    let pending_count = (mempool.as_ref().map(|mempool| mempool.pending_count))
+        .or(upstream.map(|upstream| upstream.count_pending_transactions()));
     Ok(Json(NodeStatus {
-        ready: !freshness.stale && first_height <= services.history.get_required_height(),
+        ready: !freshness.stale && first_height <= get_required_height(&context),
         stale: freshness.stale,
         age_ms: freshness.age_ms,
         chain_id: context.chain_id,
@@ -33,15 +37,21 @@ pub async fn get_status(
         final_slot: header.slot,
         final_block_id: header.id(),
         state_root: header.state_root,
-        pending_count: mempool.pending_count as u64,
-        pending_bill_us: mempool.pending_bill_us,
-        producer_key: services.producer_key,
+        pending_count: pending_count.unwrap_or(0) as u64,
+        pending_bill_us: mempool.map_or(0, |mempool| mempool.pending_bill_us),
+        producer_key: services.and_then(|services| services.producer_key),
         max_protocol_version: PROTOCOL_VERSION,
-        skipped_producers: (services.list_skipped_producers)(),
-        reachable_peers: (services.list_reachable_peers)(),
+        skipped_producers: services.and_then(|services| (services.list_skipped_producers)()),
+        reachable_peers: services.and_then(|services| (services.list_reachable_peers)()),
+        followers: upstream.map(|upstream| upstream.list_followers()),
         has_diverged: head.get_health().has_diverged,
         version: env!("CARGO_PKG_VERSION").to_owned(),
     }))
+}
+
+/// Returns the height from which the node must have every block to be ready.
+fn get_required_height(context: &Context) -> u64 {
+    (context.source.get_history()).map_or(u64::MAX, |history| history.get_required_height())
 }
 
 /// The chain id and the current producers and parameters
@@ -76,13 +86,7 @@ pub async fn get_readiness(scope: RequestScope) -> ApiResult<Json<Readiness>> {
     scope.context.check_not_draining()?;
     scope.head.check_fresh()?;
     let first_height = scope.context.source.get_first_height()?;
-    if first_height
-        > scope
-            .context
-            .get_node_services()?
-            .history
-            .get_required_height()
-    {
+    if first_height > get_required_height(&scope.context) {
         let message = format!(
             "this node keeps every block, and is still fetching those below first_height {first_height}"
         );

@@ -359,12 +359,16 @@ pub async fn get_transaction(
     scope.head.check_caught_up()?;
     let (caller, deadline) = (scope.into_caller(), options.compute_deadline()?);
     // A transaction reaches the head before it leaves the mempool, so this order cannot miss it.
-    let status = match caller.context.get_node_services()?.mempool.contains(&id) {
+    let services = caller.context.get_node_services();
+    let status = match services.is_ok_and(|services| services.mempool.contains(&id)) {
         true => TransactionStatus::Pending,
         false => TransactionStatus::Unknown,
     };
     let mut set = ResultSet::new(&caller, &options, vec![create_result(Some(id), status)]);
     set.decide_results(deadline).await?;
+    if set.tracker.is_pending_upstream(&id) {
+        set.results[0].status = TransactionStatus::Pending;
+    }
     match set.results.remove(0) {
         TransactionResult {
             error: Some(body), ..

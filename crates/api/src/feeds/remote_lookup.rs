@@ -1,0 +1,97 @@
+//! Submits and searches transactions through a gateway's follower.
+
+use meterchain_models::{ReceiptDetail, TransactionResult, TransactionStatus};
+use meterchain_types::{SignedTransaction, TransactionId};
+
+use crate::caller::Caller;
+use crate::context::Context;
+use crate::error::ApiError;
+use crate::feeds::history_lookup::LookupOutput;
+use crate::feeds::submission::MinHeights;
+use crate::feeds::transaction_tracker::{
+    Decision, create_final_decision, create_refused_result, create_result,
+};
+use crate::limits::Resource;
+use crate::link::Admission;
+use crate::queries::receipts::ReceiptDecoder;
+use crate::upstream::{Lookup, Upstream};
+
+/// Like [`admit_transactions`](super::submission::admit_transactions).
+pub async fn submit_to_follower(
+    context: &Context,
+    upstream: &dyn Upstream,
+    transactions: Vec<SignedTransaction>,
+    min_heights: MinHeights,
+) -> Vec<TransactionResult> {
+    let ids = Vec::from_iter(transactions.iter().map(SignedTransaction::id));
+    // Nearly all clients then have the same heights, and share a batch.
+    let height = context.source.get_head().chain_state.header.height;
+    let min_heights = MinHeights {
+        admission: min_heights.admission.max(height),
+        refusal: min_heights.refusal.max(height),
+    };
+    let admissions = upstream
+        .submit_transactions(transactions, min_heights)
+        .await;
+    let describe_admission = |(id, admission)| match admission {
+        Admission::Pending => create_result(Some(id), TransactionStatus::Pending),
+        Admission::Unknown => {
+            context.delivery.request_lookup(id);
+            create_result(Some(id), TransactionStatus::Unknown)
+        }
+        Admission::Refused(error) => {
+            let error = ApiError::from(error);
+            (context.record_refusal)(&error.body.code);
+            create_refused_result(Some(id), error)
+        }
+    };
+    (ids.into_iter().zip(admissions).map(describe_admission)).collect()
+}
+
+pub async fn look_up_remotely(
+    caller: &Caller,
+    upstream: &dyn Upstream,
+    ids: Vec<TransactionId>,
+    detail: ReceiptDetail,
+) -> LookupOutput {
+    let lookups = upstream.look_up_transactions(ids.clone()).await;
+    let head = caller.context.source.get_head();
+    let mut decoder = ReceiptDecoder::new(&caller.context.source.abis, &head.chain_state);
+    let (mut decisions, mut undecided_ids) = (Vec::new(), Vec::new());
+    for (id, lookup) in ids.into_iter().zip(lookups) {
+        let (status, error) = match lookup {
+            Lookup::Undecided { is_pending } => {
+                undecided_ids.push((id, is_pending));
+                continue;
+            }
+            Lookup::Final(stored) => {
+                decisions.push(create_final_decision(
+                    (&stored).into(),
+                    detail,
+                    &mut decoder,
+                ));
+                continue;
+            }
+            // A stale gateway can have missed a recovery, after which the transaction has run.
+            Lookup::Expired => match head.check_fresh() {
+                Ok(()) => (TransactionStatus::Expired, None),
+                Err(error) => (TransactionStatus::Unknown, Some(*error.body)),
+            },
+            Lookup::Failed(error) => (TransactionStatus::Unknown, Some(*error.body)),
+        };
+        decisions.push(Decision {
+            result: TransactionResult {
+                error,
+                ..create_result(Some(id), status)
+            },
+            height: head.chain_state.header.height,
+            decoded_bytes: 0,
+        });
+    }
+    LookupOutput {
+        decisions,
+        archived_ids: Vec::new(),
+        undecided_ids,
+        lease: (caller.connection).acquire_lease(Resource::Bytes, decoder.decoded_bytes),
+    }
+}

@@ -1,0 +1,14 @@
+//! The link between a gateway and a follower: its messages, and the follower's side of it.
+//!
+//! A link is a WebSocket on the follower's admin address, whose binary messages are Borsh-encoded.
+//! `docs/internals/gateways.md` explains it.
+
+mod block_proofs;
+mod messages;
+mod queries;
+mod retained_states;
+mod session;
+
+pub use self::messages::*;
+pub(crate) use self::retained_states::RetainedStates;
+pub(crate) use self::session::open_link;

@@ -1,0 +1,243 @@
+//! Answers a gateway's requests.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+use ahash::HashMap;
+use axum::Router;
+use axum::body::{Body, to_bytes};
+use axum::http::{StatusCode, header};
+use meterchain_models::{ReceiptDetail, TransactionResult, TransactionStatus};
+use meterchain_state::{MultiProof, StateRead};
+use meterchain_types::TransactionId;
+use tower::ServiceExt;
+
+use super::block_proofs::{load_block, prove_stored_entries, wait_for_finality};
+use super::messages::*;
+use super::retained_states::StateWindow;
+use crate::caller::Caller;
+use crate::error::{ApiError, ApiResult};
+use crate::feeds::history_lookup::HistoryLookups;
+use crate::feeds::submission::{admit_transactions, may_be_decided};
+use crate::http::consistency::{Requirements, wait_for_head};
+use crate::http::request_scope::{RequestScope, ResponseFreshness};
+use crate::http::routes::create_router;
+use crate::limits::{Flow, Peer};
+use crate::payload::JSON;
+use crate::queries::head_state::StateView;
+use crate::queries::postings::FilterKey;
+
+/// A search returns after this many heights, so that other requests get their turn.
+const MAX_SEARCHED_BLOCK_COUNT: usize = 128;
+
+/// `next_height` is that of the next block that the link sends.
+pub async fn answer_request(
+    caller: &Caller,
+    states: &StateWindow,
+    next_height: u64,
+    request: Request,
+) -> ApiResult<Reply> {
+    let context = &caller.context;
+    match request {
+        Request::Submit(transactions, min_heights) => {
+            let results = admit_transactions(caller, transactions, min_heights).await;
+            let admissions = results.into_iter().map(describe_admission);
+            Ok(Reply::Admissions(admissions.collect()))
+        }
+        Request::LookUp(ids) => Box::pin(look_up_transactions(caller, ids)).await,
+        Request::GetNextHeight => Ok(Reply::NextHeight(next_height)),
+        Request::GetAncestry { first_epoch } => {
+            let read = move |caller: &Caller| {
+                let history = caller.context.source.get_history()?;
+                let mut boundaries = history.read_epoch_boundaries()?;
+                boundaries.retain(|(header, _)| header.epoch >= first_epoch);
+                Ok(Reply::Ancestry {
+                    lineage: history.get_highest_lineage(),
+                    boundaries,
+                })
+            };
+            caller.run_subscription_read(None, read).await
+        }
+        Request::FindBlock(search) => Box::pin(find_block(caller, search)).await,
+        Request::ReadHeader { height } => {
+            let read = move |caller: &Caller| caller.context.source.read_header(height);
+            let Some(header) = caller.run_subscription_read(Some(height), read).await? else {
+                return Ok(Reply::Header(None));
+            };
+            let block = load_block(caller, height, None).await?;
+            Ok(Reply::Header(Some((
+                header,
+                wait_for_finality(caller, &block).await?,
+            ))))
+        }
+        Request::ReadState { height, reads } => {
+            // A gateway can come from a follower that applies blocks earlier.
+            states.insert_head(&wait_for_head(context, height).await?.chain_state);
+            let state = states.get_state(height);
+            let prove = move || state.map(|state| prove_reads(&state, &reads)).transpose();
+            let flow = Flow::new(caller.client, "proof", caller.connection.id);
+            Ok(Reply::State(context.reads.run_job(flow, prove).await?))
+        }
+        Request::Forward(request) => Box::pin(answer_client(caller, request)).await,
+    }
+}
+
+pub fn prove_reads(state: &StateView, reads: &[StateRead]) -> ApiResult<MultiProof> {
+    match state {
+        StateView::Latest(state) => Ok(state.prove_reads(reads)?),
+        _ => Err(ApiError::not_on_gateway()),
+    }
+}
+
+fn describe_admission(result: TransactionResult) -> Admission {
+    match (result.status, result.error) {
+        (TransactionStatus::Pending, _) => Admission::Pending,
+        (TransactionStatus::Refused, Some(body)) => {
+            Admission::Refused(RemoteError::from(ApiError {
+                status: StatusCode::BAD_REQUEST,
+                body: Box::new(body),
+            }))
+        }
+        _ => Admission::Unknown,
+    }
+}
+
+async fn look_up_transactions(caller: &Caller, ids: Vec<TransactionId>) -> ApiResult<Reply> {
+    let context = &caller.context;
+    let mempool = &context.get_node_services()?.mempool;
+    let (mut findings, mut lookups) = (HashMap::default(), HistoryLookups::default());
+    let mut final_ids = BTreeMap::<u64, Vec<_>>::new();
+    for id in &ids {
+        // A transaction reaches the head before it leaves the mempool, so this order cannot miss it.
+        let is_pending = mempool.contains(id);
+        let (heights, head) = (0..=context.get_latest_height(), context.source.get_head());
+        let state = &head.chain_state;
+        let block = may_be_decided(context, state, id).then(|| {
+            context
+                .source
+                .recent_blocks
+                .find_transaction_block(id, heights)
+        });
+        match block.flatten() {
+            Some(block) => (final_ids.entry(block.block.header.height).or_default()).push(*id),
+            None if state.header.slot > id.expiry_slot() || context.source.is_final(state, id) => {
+                lookups.add_id(*id);
+            }
+            None => drop(findings.insert(*id, Finding::Undecided { is_pending })),
+        }
+    }
+    while !lookups.is_empty() {
+        // A lookup that finds its queue full is repeated.
+        let decisions = lookups
+            .wait_for_decisions(caller, ReceiptDetail::None)
+            .await;
+        for decision in decisions.into_iter().flat_map(|output| output.decisions) {
+            let (height, result) = (decision.height, decision.result);
+            let Some(id) = result.id else { continue };
+            let finding = match (result.status, result.error) {
+                (_, Some(body)) => Finding::Failed(ApiError::from_search_failure(body).into()),
+                (TransactionStatus::Expired, _) => Finding::Expired { height },
+                _ => {
+                    final_ids.entry(height).or_default().push(id);
+                    continue;
+                }
+            };
+            findings.insert(id, finding);
+        }
+    }
+    let mut blocks = Vec::new();
+    for (height, ids) in final_ids {
+        let prove = async {
+            let block = load_block(caller, height, None).await?;
+            let indexes = ids.iter().filter_map(|id| block.find_index(id)).collect();
+            prove_stored_entries(caller, block, indexes).await
+        };
+        match prove.await {
+            Ok(block) => blocks.push(block),
+            Err(error) => {
+                findings
+                    .extend((ids.iter()).map(|id| (*id, Finding::Failed(error.clone().into()))));
+            }
+        }
+    }
+    let get_finding = |id| findings.get(id).cloned().unwrap_or(Finding::Final);
+    Ok(Reply::Findings(
+        ids.iter().map(get_finding).collect(),
+        blocks,
+    ))
+}
+
+async fn find_block(caller: &Caller, search: BlockSearch) -> ApiResult<Reply> {
+    let (context, mut next_height) = (&caller.context, search.first_height);
+    // Any number of searches delay a block or a submission by only a few of them.
+    context.wait_for_bulk_turn().await;
+    let key = match &search.selector {
+        Selector::Key(field, value) => Some(FilterKey::new(*field, value)),
+        _ => None,
+    };
+    for height in (search.first_height..=search.last_height).take(MAX_SEARCHED_BLOCK_COUNT) {
+        let lacks_key = |key| context.source.postings.lacks_key(height, key);
+        if !(search.should_skip_empty && key.is_some_and(lacks_key)) {
+            let block = load_block(caller, height, key.map(|key| key.field)).await?;
+            let indexes: Vec<_> = match (key, &search.selector) {
+                (Some(key), _) => (context.source.get_postings(&block, key.field)?)
+                    .iter_indexes(key, 0)
+                    .collect(),
+                (None, Selector::Everything) => (0..block.block.entries.len()).collect(),
+                (None, _) => Vec::new(),
+            };
+            if !indexes.is_empty() || !search.should_skip_empty {
+                let block = prove_stored_entries(caller, block, indexes).await?;
+                return Ok(Reply::Block(height, Some(Box::new(block))));
+            }
+        }
+        next_height = height + 1;
+    }
+    Ok(Reply::Block(next_height, None))
+}
+
+/// The client gets a connection of its own, and so its fair share.
+async fn answer_client(caller: &Caller, request: ForwardedRequest) -> ApiResult<Reply> {
+    static ROUTER: LazyLock<Router> = LazyLock::new(|| create_router(false));
+    let context = &caller.context;
+    let freshness = ResponseFreshness::new(request.allows_stale);
+    let head = wait_for_head(context, request.min_height).await?;
+    freshness.record_head(&head)?;
+    let peer = if request.is_admin {
+        Peer::Admin
+    } else {
+        Peer::Proxy(request.client)
+    };
+    let scope = RequestScope {
+        context: context.clone(),
+        connection: (context.connections).admit_connection(peer)?,
+        head,
+        client: request.client,
+        requirements: Requirements {
+            min_height: request.min_height,
+            allows_stale: request.allows_stale,
+        },
+        freshness: freshness.clone(),
+    };
+    let mut builder = (axum::http::Request::builder().method(&*request.method))
+        .uri(request.uri)
+        .extension(scope);
+    if let Some(content_type) = request.content_type {
+        builder = builder.header(header::CONTENT_TYPE, content_type);
+    }
+    let request = (builder.body(Body::from(request.body))).map_err(ApiError::malformed)?;
+    let Ok(response) = ROUTER.clone().oneshot(request).await;
+    let (parts, body) = response.into_parts();
+    let get_header = |name| parts.headers.get(name)?.to_str().ok();
+    let response = ForwardedResponse {
+        status: parts.status.as_u16(),
+        is_json: get_header(header::CONTENT_TYPE) == Some(JSON),
+        retry_after_seconds: get_header(header::RETRY_AFTER).and_then(|text| text.parse().ok()),
+        body: (to_bytes(body, usize::MAX)
+            .await
+            .map_err(ApiError::internal)?)
+        .to_vec(),
+        head: (freshness.take_recorded()).map(|freshness| (freshness.height, freshness.slot)),
+    };
+    Ok(Reply::Response(response))
+}

@@ -1,0 +1,326 @@
+//! The follower's side of one link: what the gateway watches, and the loop that sends it.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ahash::{HashMap, HashSet};
+use axum::body::Body;
+use axum::extract::Request as HttpRequest;
+use axum::http::StatusCode;
+use axum::response::Response;
+use futures::stream::SplitSink;
+use futures::{SinkExt, StreamExt};
+use hyper::upgrade::Upgraded;
+use hyper_util::rt::TokioIo;
+use meterchain_types::{TransactionId, decode, encode};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
+use tokio_tungstenite::tungstenite::protocol::Role;
+
+use super::block_proofs::{find_finality, load_block, prove_entries};
+use super::messages::*;
+use super::queries::{answer_request, prove_reads};
+use super::retained_states::StateWindow;
+use crate::caller::Caller;
+use crate::error::{ApiError, ApiResult};
+use crate::http::request_scope::RequestScope;
+use crate::limits::Resource;
+use crate::queries::indexed_block::IndexedBlock;
+use crate::queries::postings::FilterKey;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// A gateway that reads nothing for this long loses its link.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+const OUTPUT_QUEUE_LENGTH: usize = 256;
+/// The link is not read while this many calls are in progress.
+const MAX_CALL_COUNT: usize = 4_096;
+/// A gateway that has missed more blocks starts at the head. They must fit its cache of blocks.
+const MAX_REPLAYED_BLOCK_COUNT: u64 = 16;
+
+type Socket = WebSocketStream<TokioIo<Upgraded>>;
+
+/// Accepts a gateway. A link has no limit of rate, so only the admin address offers it.
+pub async fn open_link(scope: RequestScope, mut request: HttpRequest) -> ApiResult<Response> {
+    scope.context.get_node_services()?;
+    if !scope.connection.is_admin {
+        let message = "gateways connect to the node's api.admin_address";
+        return Err(ApiError::new(StatusCode::FORBIDDEN, "admin_only", message));
+    }
+    let response = create_response_with_body(&request, Body::empty)
+        .map_err(|error| ApiError::malformed(format!("expected a WebSocket handshake: {error}")))?;
+    let (caller, upgrade) = (scope.into_caller(), hyper::upgrade::on(&mut request));
+    let connection = caller.connection.clone();
+    connection.upgrade_to_socket()?;
+    let serve = async move {
+        if let Ok(upgraded) = upgrade.await {
+            let config = Some(create_socket_config());
+            let socket = Socket::from_raw_socket(TokioIo::new(upgraded), Role::Server, config);
+            let Err(error) = serve_link(caller.clone(), socket.await).await;
+            tracing::info!(gateway = %caller.client, %error, "a gateway's link has ended");
+        }
+        caller.connection.close();
+    };
+    connection.replace_task(tokio::spawn(serve).abort_handle());
+    Ok(response)
+}
+
+async fn serve_link(caller: Caller, socket: Socket) -> ApiResult<Infallible> {
+    // The lease keeps the connection from counting as idle.
+    let _lease = caller.connection.acquire_lease(Resource::Streams, 1);
+    let ((sink, mut input), (output, queue)) = (socket.split(), mpsc::channel(OUTPUT_QUEUE_LENGTH));
+    let mut progress = caller.context.source.progress.subscribe();
+    let mut session = Session {
+        states: caller.context.retained_states.join_window(),
+        caller,
+        output,
+        calls: JoinSet::new(),
+        ids: HashSet::default(),
+        selection: Selection::default(),
+        next_height: None,
+        applied_height: 0,
+        tip_height: 0,
+    };
+    let serve = async {
+        let mut heartbeat = interval(HEARTBEAT_INTERVAL);
+        heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                _ = heartbeat.tick() => session.send_status().await?,
+                _ = progress.changed() => session.send_blocks().await?,
+                Some(_) = session.calls.join_next() => {}
+                message = input.next(), if session.calls.len() < MAX_CALL_COUNT => {
+                    match message.ok_or_else(create_closed_error)?.map_err(ApiError::internal)? {
+                        Message::Binary(bytes) => {
+                            let message = decode(&bytes).map_err(ApiError::malformed)?;
+                            session.handle_message(message).await?;
+                        }
+                        _ => return Err(create_closed_error()),
+                    }
+                }
+            }
+        }
+    };
+    tokio::select! {
+        end = serve => end,
+        end = write_messages(sink, queue) => end,
+    }
+}
+
+fn create_closed_error() -> ApiError {
+    ApiError::internal("the gateway has closed the link")
+}
+
+async fn write_messages(
+    mut sink: SplitSink<Socket, Message>,
+    mut queue: mpsc::Receiver<Vec<u8>>,
+) -> ApiResult<Infallible> {
+    loop {
+        let bytes = queue.recv().await.ok_or_else(create_closed_error)?;
+        let write = async {
+            sink.feed(Message::binary(bytes)).await?;
+            match queue.is_empty() {
+                true => sink.flush().await,
+                false => Ok(()),
+            }
+        };
+        (timeout(WRITE_TIMEOUT, write)
+            .await
+            .map_err(ApiError::internal)?)
+        .map_err(ApiError::internal)?;
+    }
+}
+
+/// The union of a gateway's selectors.
+#[derive(Default)]
+struct Selection {
+    has_everything: bool,
+    /// By field: how many selectors have each key. Two values can share a key.
+    keys: [HashMap<FilterKey, usize>; FilterField::ALL.len()],
+}
+
+impl Selection {
+    fn update_selector(&mut self, selector: Selector, is_added: bool) {
+        match selector {
+            Selector::Nothing => {}
+            Selector::Everything => self.has_everything = is_added,
+            Selector::Key(field, value) => {
+                let (keys, key) = (
+                    &mut self.keys[field as usize],
+                    FilterKey::new(field, &value),
+                );
+                let count = keys.entry(key).or_default();
+                *count = count.saturating_add_signed(if is_added { 1 } else { -1 });
+                if *count == 0 {
+                    keys.remove(&key);
+                }
+            }
+        }
+    }
+}
+
+struct Session {
+    caller: Caller,
+    states: Arc<StateWindow>,
+    output: mpsc::Sender<Vec<u8>>,
+    calls: JoinSet<()>,
+    ids: HashSet<TransactionId>,
+    selection: Selection,
+    /// `None` until the gateway follows this node.
+    next_height: Option<u64>,
+    /// Of the last `Applied`.
+    applied_height: u64,
+    /// Of the last tip in a status.
+    tip_height: u64,
+}
+
+impl Session {
+    async fn send_message(&self, message: FollowerMessage) -> ApiResult<()> {
+        (self.output.send(encode(&message)).await).map_err(|_| create_closed_error())
+    }
+
+    async fn handle_message(&mut self, message: GatewayMessage) -> ApiResult<()> {
+        match message {
+            GatewayMessage::Follow {
+                next_height,
+                ids,
+                selectors,
+            } => {
+                self.ids.extend(ids);
+                for selector in selectors {
+                    self.selection.update_selector(selector, true);
+                }
+                self.next_height = Some(next_height);
+                self.send_blocks().await?;
+            }
+            GatewayMessage::AddSelector(selector) => self.selection.update_selector(selector, true),
+            GatewayMessage::RemoveSelector(selector) => {
+                self.selection.update_selector(selector, false);
+            }
+            GatewayMessage::Unwatch(ids) => {
+                for id in ids {
+                    self.ids.remove(&id);
+                }
+            }
+            GatewayMessage::Call(number, request) => self.start_call(number, request),
+        }
+        Ok(())
+    }
+
+    /// An id is watched before it is searched, so each block is either searched or sent with it.
+    fn start_call(&mut self, number: u64, request: Request) {
+        match &request {
+            Request::Submit(transactions, _) => {
+                (self.ids).extend(transactions.iter().map(|transaction| transaction.id()));
+            }
+            Request::LookUp(ids) => self.ids.extend(ids),
+            _ => {}
+        }
+        let (caller, states) = (self.caller.clone(), self.states.clone());
+        let (output, next_height) = (self.output.clone(), self.next_height.unwrap_or(0));
+        self.calls.spawn(async move {
+            let reply = answer_request(&caller, &states, next_height, request).await;
+            let message = FollowerMessage::Reply(number, reply.map_err(RemoteError::from));
+            drop(output.send(encode(&message)).await);
+        });
+    }
+
+    async fn send_status(&mut self) -> ApiResult<()> {
+        let (context, mut tip) = (&self.caller.context, None);
+        let height = context.get_latest_height();
+        if height > self.tip_height
+            && let Ok(block) = load_block(&self.caller, height, None).await
+            && let Some(finality) = find_finality(&self.caller, &block).await?
+        {
+            (tip, self.tip_height) = (Some((block.block.header.clone(), finality)), height);
+        }
+        let head = context.source.get_head();
+        self.states.insert_head(&head.chain_state);
+        let status = FollowerStatus {
+            name: context.config.node_name.clone(),
+            chain_id: context.chain_id,
+            incarnation: head.get_incarnation(),
+            highest_incarnation: context
+                .source
+                .get_history()?
+                .get_highest_incarnation_number(),
+            phase: head.report.phase,
+            is_draining: context.check_not_draining().is_err(),
+            is_connected: (head.report.is_connected)(),
+            max_delay_ms: (context.source.get_max_delay()).map(|delay| delay.as_millis() as u64),
+            first_height: context.source.get_first_height()?,
+            tip,
+        };
+        drop(head);
+        self.send_message(FollowerMessage::Status(status)).await
+    }
+
+    /// Sends what the node has delivered and applied since the last call.
+    async fn send_blocks(&mut self) -> ApiResult<()> {
+        let context = self.caller.context.clone();
+        // A head that is read afterwards has the ABIs of every delivered block.
+        let (delivered_height, head) = (context.delivery.get_height(), context.source.get_head());
+        self.states.insert_head(&head.chain_state);
+        let height = head.chain_state.header.height;
+        let Some(next_height) = &mut self.next_height else {
+            return Ok(());
+        };
+        if next_height.saturating_add(MAX_REPLAYED_BLOCK_COUNT) <= height || *next_height == 0 {
+            *next_height = height;
+        }
+        if !self.send_blocks_through(height, true).await? {
+            return Ok(());
+        }
+        if height > self.applied_height {
+            self.applied_height = height;
+            let applied = FollowerMessage::Applied {
+                height,
+                age_ms: head.get_freshness().age_ms,
+                contracts: prove_reads(&head.chain_state.state, &[create_contracts_read()])?,
+            };
+            self.send_message(applied).await?;
+        }
+        (self.send_blocks_through(delivered_height, false).await).map(drop)
+    }
+
+    /// Returns false if a block has to wait for its certificate.
+    async fn send_blocks_through(&mut self, last_height: u64, is_applied: bool) -> ApiResult<bool> {
+        while let Some(height) = self.next_height.filter(|height| *height <= last_height) {
+            let block = load_block(&self.caller, height, None).await?;
+            let Some(finality) = find_finality(&self.caller, &block).await? else {
+                return Ok(false);
+            };
+            let block = prove_entries(&block, finality, self.select_entries(&block)?)?;
+            (self.send_message(FollowerMessage::Block { block, is_applied })).await?;
+            self.next_height = Some(height + 1);
+        }
+        Ok(true)
+    }
+
+    /// Returns the indexes of the entries that the gateway needs, and stops watching those.
+    fn select_entries(&mut self, block: &IndexedBlock) -> ApiResult<Vec<usize>> {
+        let mut indexes = Vec::new();
+        self.ids.retain(|id| {
+            let index = block.find_index(id);
+            indexes.extend(index);
+            index.is_none()
+        });
+        if self.selection.has_everything {
+            return Ok((0..block.block.entries.len()).collect());
+        }
+        for (field, keys) in FilterField::ALL.into_iter().zip(&self.selection.keys) {
+            if !keys.is_empty() {
+                let postings = self.caller.context.source.get_postings(block, field)?;
+                for key in postings.iter_keys().filter(|key| keys.contains_key(key)) {
+                    indexes.extend(postings.iter_indexes(key, 0));
+                }
+            }
+        }
+        Ok(indexes)
+    }
+}

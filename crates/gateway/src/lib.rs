@@ -1,0 +1,29 @@
+//! A gateway serves the API without executing or storing the chain. It gets its players' receipts
+//! and rows from followers, and verifies them against certified headers.
+//! `docs/internals/gateways.md` explains it.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `supervisor`, `failover` | Which follower is active |
+//! | `follower`, `blocks` | One follower's messages, and the blocks that the API gets |
+//! | `upstream`, `submissions`, `state` | The API's requests |
+//! | `interests` | What the active follower must send, and its successor too |
+//! | `verifier`, `link` | Certificates; one connection |
+
+mod blocks;
+mod config;
+mod error;
+mod failover;
+mod follower;
+mod interests;
+mod link;
+mod metrics;
+mod shared;
+mod state;
+mod submissions;
+mod supervisor;
+mod upstream;
+mod verifier;
+
+pub use config::GatewayConfig;
+pub use supervisor::{Gateway, GatewayResources};

@@ -1,0 +1,142 @@
+//! The state that the gateway's tasks and the API's threads share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meterchain_api::link::{FollowerStatus, Reply, Request};
+use meterchain_api::{ApiError, ApiResult};
+use meterchain_types::SignedHeader;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio::time::timeout;
+
+use crate::blocks::BlockQueue;
+use crate::error::LinkError;
+use crate::interests::Interests;
+use crate::link::Link;
+use crate::metrics::Metrics;
+use crate::state::{CodeCache, ProvenState};
+use crate::submissions::SubmissionQueue;
+use crate::supervisor::GatewayResources;
+use crate::verifier::Verifier;
+
+/// Covers a failover and the repeated request.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(4);
+/// For a request that may read a follower's archive or run a contract.
+pub const LONG_CALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct Shared {
+    pub resources: GatewayResources,
+    pub runtime: Handle,
+    pub verifier: Verifier,
+    /// In the order of preference.
+    pub followers: Vec<Follower>,
+    /// The session that sends the blocks and takes the requests. It changes under the locks of
+    /// `blocks` and `interests`.
+    pub active: watch::Sender<Option<Arc<Session>>>,
+    pub blocks: Mutex<BlockQueue>,
+    pub interests: Mutex<Interests>,
+    /// The state that the API has, once it has one.
+    pub head: watch::Sender<Option<Arc<ProvenState>>>,
+    pub submissions: SubmissionQueue,
+    pub code: CodeCache,
+    /// Bounds the feeds that catch up at once, so that they cannot fill a link.
+    pub search_permits: Semaphore,
+    /// Tells the supervisor that a follower has come or gone.
+    pub follower_signal: Notify,
+    pub metrics: Metrics,
+}
+
+pub struct Follower {
+    pub address: String,
+    pub view: Mutex<FollowerView>,
+}
+
+/// What the gateway knows of a follower.
+#[derive(Default)]
+pub struct FollowerView {
+    /// Present from a session's first status until its end.
+    pub session: Option<Arc<Session>>,
+    pub status: Option<FollowerStatus>,
+    /// The latest header that this session has proven final.
+    pub tip: Option<Arc<SignedHeader>>,
+    /// Why the last session ended.
+    pub error: Option<String>,
+}
+
+/// The connections to one follower, until either fails or the follower is replaced.
+pub struct Session {
+    pub follower_index: usize,
+    /// Blocks, and the requests whose order relative to them matters.
+    pub feed: Arc<Link>,
+    /// All other requests, whose large replies must not delay a block.
+    pub queries: Arc<Link>,
+    pub end: watch::Sender<Option<Arc<LinkError>>>,
+}
+
+impl Session {
+    pub fn close(&self, cause: LinkError) {
+        (self.end).send_modify(|end| *end = end.take().or(Some(Arc::new(cause))));
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.end.borrow().is_none()
+    }
+
+    pub fn call(&self, request: Request) -> impl Future<Output = Result<Reply, LinkError>> + use<> {
+        match request {
+            Request::Submit(..) | Request::LookUp(_) | Request::GetNextHeight => &self.feed,
+            _ => &self.queries,
+        }
+        .call(request)
+    }
+}
+
+impl Shared {
+    pub fn is_active(&self, session: &Arc<Session>) -> bool {
+        (self.active.borrow().as_ref()).is_some_and(|active| Arc::ptr_eq(active, session))
+    }
+
+    /// Sends `request` to the active follower, and to each successor until `check_reply` accepts a
+    /// reply. A follower whose reply it rejects loses its session.
+    pub async fn call_follower<T>(
+        &self,
+        request: Request,
+        duration: Duration,
+        check_reply: impl Fn(Reply) -> Result<T, LinkError>,
+    ) -> ApiResult<T> {
+        let call = async {
+            let mut active = self.active.subscribe();
+            loop {
+                let session =
+                    (active.borrow_and_update().clone()).filter(|session| session.is_open());
+                let Some(session) = session else {
+                    // `self` owns the sender, so the channel cannot close.
+                    let _ = active.changed().await;
+                    continue;
+                };
+                match session.call(request.clone()).await.and_then(&check_reply) {
+                    Ok(value) => return Ok(value),
+                    Err(LinkError::Refused(error)) => return Err(error),
+                    Err(error) => session.close(error),
+                }
+            }
+        };
+        timeout(duration, call).await.unwrap_or_else(|_| {
+            let message = format!("no follower has answered within {duration:?}");
+            Err(ApiError::upstream_unavailable(message))
+        })
+    }
+
+    /// Returns the API's state once that has reached `height`.
+    pub async fn wait_for_head(&self, height: u64) -> ApiResult<Arc<ProvenState>> {
+        let mut head = self.head.subscribe();
+        let wait =
+            head.wait_for(|head| (head.as_ref()).is_some_and(|head| head.header.height >= height));
+        let head = (timeout(CALL_TIMEOUT, wait).await.ok()).and_then(|head| head.ok()?.clone());
+        head.ok_or_else(|| {
+            ApiError::upstream_unavailable(format!("no follower has applied block {height}"))
+        })
+    }
+}

@@ -1,0 +1,257 @@
+//! A state that is read from followers, with a proof of each read.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock, Weak};
+
+use ahash::HashMap;
+use bytes::Bytes;
+use lru::LruCache;
+use meterchain_api::link::{Reply, Request};
+use meterchain_api::{ApiError, ApiResult, RemoteState};
+use meterchain_chain::records::read_contract;
+use meterchain_state::{PartialState, Proof, ScanOrder, StateRead, StateReader};
+use meterchain_types::state_key::{self, CODE_PREFIX, CONTRACT_PREFIX};
+use meterchain_types::{Block, ErrorCode, LocalFault, Name, SignedHeader};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+
+use crate::error::{LinkError, Violation};
+use crate::shared::{CALL_TIMEOUT, Shared};
+
+/// A head is replaced every slot. This bounds its memory while the chain halts.
+const MAX_CACHED_READ_COUNT: usize = 8_192;
+/// A larger result is shared only by concurrent reads.
+const MAX_CACHED_RESULT_BYTES: usize = 4 << 10;
+const MAX_CODE_BYTES: usize = 128 << 20;
+
+type Entries = Vec<(Bytes, Bytes)>;
+type SharedResult = Arc<OnceLock<Result<Entries, LocalFault>>>;
+
+/// Modules by state key. Such a key names a hash, so its value is the same at every height.
+pub struct CodeCache(Mutex<(LruCache<Vec<u8>, Bytes>, usize)>);
+
+impl Default for CodeCache {
+    fn default() -> Self {
+        Self(Mutex::new((LruCache::unbounded(), 0)))
+    }
+}
+
+impl CodeCache {
+    fn get_code(&self, key: &[u8]) -> Option<Bytes> {
+        self.0.lock().0.get(key).cloned()
+    }
+
+    fn insert_code(&self, key: &[u8], code: Bytes) {
+        let (modules, byte_count) = &mut *self.0.lock();
+        *byte_count += code.len();
+        *byte_count -= modules.put(key.to_vec(), code).map_or(0, |code| code.len());
+        while *byte_count > MAX_CODE_BYTES
+            && let Some((_, code)) = modules.pop_lru()
+        {
+            *byte_count -= code.len();
+        }
+    }
+}
+
+/// The state after one verified header.
+pub struct ProvenState {
+    shared: Weak<Shared>,
+    pub header: Arc<SignedHeader>,
+    /// The record of every contract, if this state has been the head.
+    contracts: Option<PartialState>,
+    results: Mutex<HashMap<StateRead, SharedResult>>,
+}
+
+impl ProvenState {
+    pub fn new(
+        shared: Weak<Shared>,
+        header: Arc<SignedHeader>,
+        contracts: Option<PartialState>,
+    ) -> Self {
+        Self {
+            shared,
+            header,
+            contracts,
+            results: Mutex::default(),
+        }
+    }
+
+    pub fn create_request(&self, reads: Vec<StateRead>) -> Request {
+        let height = self.header.height;
+        Request::ReadState { height, reads }
+    }
+
+    /// Returns `None` if the follower no longer has this state.
+    fn verify_reply(
+        &self,
+        reply: Reply,
+        reads: &[StateRead],
+    ) -> Result<Option<PartialState>, LinkError> {
+        let Reply::State(proof) = reply else {
+            return Err(LinkError::unexpected_reply());
+        };
+        let verify = |proof: meterchain_state::MultiProof| {
+            (proof.verify(&self.header.state_root))
+                .filter(|state| reads.iter().all(|read| state.read_entries(read).is_ok()))
+                .ok_or(Violation::WrongState(self.header.height))
+        };
+        Ok(proof.map(verify).transpose()?)
+    }
+
+    /// Returns the proven `reads`, or `None` if the follower no longer has this state.
+    pub async fn fetch_reads(
+        &self,
+        shared: &Shared,
+        reads: &[StateRead],
+    ) -> ApiResult<Option<PartialState>> {
+        shared.metrics.state_reads.inc();
+        let request = self.create_request(reads.to_vec());
+        (shared.call_follower(request, CALL_TIMEOUT, |reply| {
+            self.verify_reply(reply, reads)
+        }))
+        .await
+    }
+
+    fn block_on_read(&self, read: &StateRead) -> Result<PartialState, LocalFault> {
+        let create_fault = |message: &str| LocalFault::Upstream(message.to_owned());
+        let shared =
+            (self.shared.upgrade()).ok_or_else(|| create_fault("the gateway has no block yet"))?;
+        let fetch = self.fetch_reads(&shared, std::slice::from_ref(read));
+        let state = block_on(&shared, fetch).map_err(|error| create_fault(&error.body.message))?;
+        state.ok_or_else(|| {
+            let height = self.header.height;
+            create_fault(&format!(
+                "the follower no longer has the state at height {height}"
+            ))
+        })
+    }
+
+    /// Concurrent and later calls with the same `read` share one request.
+    fn read_entries(&self, read: StateRead) -> Result<Entries, LocalFault> {
+        let (StateRead::Key(start) | StateRead::Range { prefix: start, .. }) = &read;
+        if let Some(contracts) =
+            (self.contracts.as_ref()).filter(|_| start.first() == Some(&CONTRACT_PREFIX))
+        {
+            return contracts.read_entries(&read);
+        }
+        if Handle::try_current().is_ok() {
+            return Err(LocalFault::Upstream(
+                "a read would block an I/O thread".to_owned(),
+            ));
+        }
+        let cell = {
+            let mut results = self.results.lock();
+            if results.len() >= MAX_CACHED_READ_COUNT {
+                results.clear();
+            }
+            results.entry(read.clone()).or_default().clone()
+        };
+        let result = cell.get_or_init(|| {
+            let result = (self.block_on_read(&read)).and_then(|state| state.read_entries(&read));
+            let count_bytes = |entries: &Entries| -> usize {
+                entries
+                    .iter()
+                    .map(|(key, value)| key.len() + value.len())
+                    .sum()
+            };
+            if !(result.as_ref())
+                .is_ok_and(|entries| count_bytes(entries) <= MAX_CACHED_RESULT_BYTES)
+            {
+                self.results.lock().remove(&read);
+            }
+            result
+        });
+        result.clone()
+    }
+
+    /// Returns the reads of the modules that are not in memory and whose ABIs decode `block`.
+    pub fn list_missing_code(&self, shared: &Shared, block: &Block) -> Vec<StateRead> {
+        let find_key = |contract: Name| {
+            let record = read_contract(self, &contract).ok()??;
+            Some(state_key::code(
+                &record.get_active_version(block.header.slot)?.code_hash,
+            ))
+        };
+        (list_contracts(block).into_iter().filter_map(find_key))
+            .filter(|key| shared.code.get_code(key).is_none())
+            .map(|key| StateRead::Key(key.into()))
+            .collect()
+    }
+
+    /// Keeps the modules in the `reply` to `reads`.
+    pub fn store_code(
+        &self,
+        shared: &Shared,
+        reply: Reply,
+        reads: &[StateRead],
+    ) -> Result<(), LinkError> {
+        let state = self.verify_reply(reply, reads)?.ok_or_else(|| {
+            ApiError::upstream_unavailable("the follower no longer has the gateway's state")
+        })?;
+        for (key, code) in reads
+            .iter()
+            .flat_map(|read| state.read_entries(read))
+            .flatten()
+        {
+            shared.code.insert_code(&key, code);
+        }
+        Ok(())
+    }
+}
+
+/// Runs `future` for a read thread.
+pub fn block_on<T>(shared: &Shared, future: impl Future<Output = T>) -> T {
+    shared.runtime.block_on(future)
+}
+
+/// Returns the contracts that the entries of `block` name.
+fn list_contracts(block: &Block) -> BTreeSet<Name> {
+    let mut contracts = BTreeSet::new();
+    for entry in block.entries.iter() {
+        let receipt = &entry.receipt;
+        contracts.extend(entry.transaction.iter_calls().map(|call| call.contract));
+        contracts.extend(receipt.events.iter().map(|event| event.contract));
+        contracts.extend(receipt.calls.iter().map(|receipt| receipt.call.contract));
+        let call_errors = receipt.iter_failed_calls().map(|call| call.error_code);
+        for error_code in call_errors.chain(receipt.error_code) {
+            if let ErrorCode::Aborted { contract, .. } = error_code {
+                contracts.insert(contract);
+            }
+        }
+    }
+    contracts
+}
+
+impl StateReader for ProvenState {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
+        let shared = self
+            .shared
+            .upgrade()
+            .filter(|_| key.first() == Some(&CODE_PREFIX));
+        if let Some(code) = shared.as_ref().and_then(|shared| shared.code.get_code(key)) {
+            return Ok(Some(code));
+        }
+        let value =
+            (self.read_entries(StateRead::Key(key.to_vec()))?.pop()).map(|(_, value)| value);
+        if let Some((shared, code)) = shared.zip(value.clone()) {
+            shared.code.insert_code(key, code);
+        }
+        Ok(value)
+    }
+
+    fn scan_in_order(
+        &self,
+        order: ScanOrder,
+        prefix: &[u8],
+        cursor: Option<&[u8]>,
+        limit: usize,
+    ) -> Result<Entries, LocalFault> {
+        self.read_entries(StateRead::from_scan(order, prefix, cursor, limit))
+    }
+}
+
+impl RemoteState for ProvenState {
+    fn prove_key(&self, key: &[u8]) -> Result<Proof, LocalFault> {
+        (self.block_on_read(&StateRead::Key(key.to_vec()))?).prove_key(key)
+    }
+}

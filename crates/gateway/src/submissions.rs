@@ -1,0 +1,151 @@
+//! Sends all players' transactions to the active follower in batches.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use meterchain_api::ApiError;
+use meterchain_api::link::{Admission, MinHeights, Reply, Request};
+use meterchain_types::SignedTransaction;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::sleep;
+
+use crate::error::LinkError;
+use crate::shared::{CALL_TIMEOUT, Session, Shared};
+
+/// Under load, batches start this far apart. A follower admits at longer intervals.
+const BATCH_INTERVAL: Duration = Duration::from_millis(2);
+/// A batch ends with the submission that takes it beyond this size.
+const MAX_BATCH_BYTES: usize = 256 << 10;
+const RESUBMISSION_BATCH_SIZE: usize = 512;
+/// One slot, after which a full mempool has room again.
+const RESUBMISSION_INTERVAL: Duration = Duration::from_millis(500);
+
+type AdmissionSender = oneshot::Sender<Vec<Admission>>;
+
+#[derive(Default)]
+struct Batch {
+    transactions: Vec<SignedTransaction>,
+    /// For each submission: its number of transactions.
+    senders: Vec<(usize, AdmissionSender)>,
+    byte_count: usize,
+}
+
+#[derive(Default)]
+pub struct SubmissionQueue {
+    /// Only submissions with the same heights share a batch, so that none waits for another's.
+    batches: Mutex<BTreeMap<MinHeights, Vec<Batch>>>,
+    signal: Notify,
+}
+
+impl SubmissionQueue {
+    pub fn push_submission(
+        &self,
+        transactions: Vec<SignedTransaction>,
+        min_heights: MinHeights,
+    ) -> oneshot::Receiver<Vec<Admission>> {
+        let (sender, receiver) = oneshot::channel();
+        let sizes = transactions
+            .iter()
+            .map(|transaction| transaction.as_bytes().len());
+        let byte_count: usize = sizes.sum();
+        let mut queue = self.batches.lock();
+        if queue.is_empty() {
+            self.signal.notify_one();
+        }
+        let batches = queue.entry(min_heights).or_default();
+        let mut batch =
+            (batches.pop_if(|batch| batch.byte_count < MAX_BATCH_BYTES)).unwrap_or_default();
+        batch.byte_count += byte_count;
+        batch.senders.push((transactions.len(), sender));
+        batch.transactions.extend(transactions);
+        batches.push(batch);
+        receiver
+    }
+}
+
+pub async fn send_batches(shared: &Arc<Shared>) -> Infallible {
+    loop {
+        shared.submissions.signal.notified().await;
+        let queue = std::mem::take(&mut *shared.submissions.batches.lock());
+        for (min_heights, batches) in queue {
+            for batch in batches {
+                tokio::spawn(send_batch(shared.clone(), batch, min_heights));
+            }
+        }
+        sleep(BATCH_INTERVAL).await;
+    }
+}
+
+async fn send_batch(shared: Arc<Shared>, batch: Batch, min_heights: MinHeights) {
+    let (transactions, count) = (batch.transactions.clone(), batch.transactions.len());
+    {
+        let mut interests = shared.interests.lock();
+        (transactions.iter()).for_each(|transaction| interests.start_submission(transaction.id()));
+    }
+    shared.metrics.submissions.inc_by(count as u64);
+    let request = Request::Submit(batch.transactions, min_heights);
+    let call = shared.call_follower(request, CALL_TIMEOUT, |reply| {
+        check_admissions(reply, count)
+    });
+    // A follower can have admitted a batch without answering.
+    let admissions = (call.await).unwrap_or_else(|_| vec![Admission::Unknown; count]);
+    {
+        let mut interests = shared.interests.lock();
+        for (transaction, admission) in transactions.into_iter().zip(&admissions) {
+            interests.finish_submission(transaction, admission);
+        }
+    }
+    let mut admissions = admissions.into_iter();
+    for (count, sender) in batch.senders {
+        drop(sender.send(admissions.by_ref().take(count).collect()));
+    }
+}
+
+fn check_admissions(reply: Reply, count: usize) -> Result<Vec<Admission>, LinkError> {
+    match reply {
+        Reply::Admissions(admissions) if admissions.len() == count => Ok(admissions),
+        _ => Err(LinkError::unexpected_reply()),
+    }
+}
+
+/// Gives a new active follower the `transactions` that its predecessors have admitted. No client
+/// learns of a refusal, because the predecessor may have passed the transaction on.
+pub async fn resubmit_transactions(
+    shared: Arc<Shared>,
+    session: Arc<Session>,
+    mut transactions: Vec<SignedTransaction>,
+) {
+    (shared.metrics.resubmissions).inc_by(transactions.len() as u64);
+    while !transactions.is_empty() && session.is_open() {
+        let calls = transactions.chunks(RESUBMISSION_BATCH_SIZE).map(|chunk| {
+            let call = session.call(Request::Submit(chunk.to_vec(), MinHeights::default()));
+            async move {
+                (
+                    chunk,
+                    call.await
+                        .and_then(|reply| check_admissions(reply, chunk.len())),
+                )
+            }
+        });
+        let (mut calls, mut retries) = (FuturesUnordered::from_iter(calls), Vec::new());
+        while let Some((chunk, admissions)) = calls.next().await {
+            for (transaction, admission) in chunk.iter().zip(admissions.unwrap_or_default()) {
+                if let Admission::Refused(error) = admission
+                    && ApiError::from(error).body.retryable
+                {
+                    retries.push(transaction.clone());
+                }
+            }
+        }
+        drop(calls);
+        sleep(RESUBMISSION_INTERVAL).await;
+        let interests = shared.interests.lock();
+        retries.retain(|transaction| interests.is_pending(&transaction.id()));
+        transactions = retries;
+    }
+}

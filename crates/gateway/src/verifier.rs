@@ -1,0 +1,107 @@
+//! Checks that headers are final, and that entries are those of their blocks.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use lru::LruCache;
+use meterchain_api::link::{Finality, ProvenBlock};
+use meterchain_crypto::verify_header;
+use meterchain_storage::TrustAnchor;
+use meterchain_types::{EpochConfig, Hash, Lineage, SignedHeader};
+use parking_lot::Mutex;
+
+use crate::error::{LinkError, Violation};
+
+/// Half an hour of blocks, which covers the positions from which feeds resume.
+const CACHED_HEADER_COUNT: NonZeroUsize = NonZeroUsize::new(4_096).unwrap();
+
+/// Knows the producers of each epoch on one lineage, starting from the genesis.
+pub struct Verifier {
+    chain_id: Hash,
+    pub lineage: Lineage,
+    epochs: Mutex<BTreeMap<u64, Arc<EpochConfig>>>,
+    /// Final headers by height. Each certificate is checked once, whichever follower sends it.
+    headers: Mutex<LruCache<u64, Arc<SignedHeader>>>,
+}
+
+impl Verifier {
+    pub fn new(anchor: &TrustAnchor, lineage: Lineage) -> Self {
+        let epoch = Arc::new(anchor.epoch.clone());
+        Self {
+            chain_id: anchor.chain_id,
+            lineage,
+            epochs: Mutex::new(BTreeMap::from([(epoch.epoch, epoch)])),
+            headers: Mutex::new(LruCache::new(CACHED_HEADER_COUNT)),
+        }
+    }
+
+    pub fn get_latest_epoch(&self) -> u64 {
+        (self.epochs.lock().last_key_value()).map_or(0, |(epoch, _)| *epoch)
+    }
+
+    fn get_epoch(&self, epoch: u64) -> Result<Arc<EpochConfig>, LinkError> {
+        (self.epochs.lock().get(&epoch).cloned()).ok_or(LinkError::UnknownEpoch(epoch))
+    }
+
+    /// Returns the epoch that governs the child of the verified `header`.
+    pub fn get_next_epoch(&self, header: &SignedHeader) -> Result<Arc<EpochConfig>, LinkError> {
+        (header.next_epoch.clone()).map_or_else(|| self.get_epoch(header.epoch), Ok)
+    }
+
+    pub fn get_header(&self, height: u64) -> Option<Arc<SignedHeader>> {
+        self.headers.lock().get(&height).cloned()
+    }
+
+    /// Checks that `header` is final on this lineage, and learns the epoch that it starts.
+    pub fn verify_header(
+        &self,
+        header: &Arc<SignedHeader>,
+        finality: &Finality,
+    ) -> Result<(), LinkError> {
+        if (self.get_header(header.height)).is_some_and(|known| known.id() == header.id()) {
+            return Ok(());
+        }
+        let mut certified = header;
+        for descendant in &finality.descendants {
+            if descendant.parent_id != certified.id() {
+                return Err(Violation::BrokenLink(descendant.height).into());
+            }
+            certified = descendant;
+        }
+        // An abandoned block can have a valid certificate. Its ancestors may be on the lineage.
+        if self.lineage.excludes_header(header) {
+            return Err(Violation::Abandoned(header.height).into());
+        }
+        let epoch = self.get_epoch(certified.epoch)?;
+        verify_header(
+            &self.chain_id,
+            &epoch,
+            certified,
+            Some(&finality.certificate),
+        )
+        .map_err(Violation::Header)?;
+        if let Some(next_epoch) = &header.next_epoch {
+            (self.epochs.lock()).insert(next_epoch.epoch, next_epoch.clone());
+        }
+        self.headers.lock().put(header.height, header.clone());
+        Ok(())
+    }
+
+    pub fn verify_block(&self, proven: &ProvenBlock) -> Result<(), LinkError> {
+        let header = &proven.block.header;
+        self.verify_header(header, &proven.finality)?;
+        let receipts_hash = &header.commitments.receipts_hash;
+        match is_provable(header)
+            && (proven.proof).verify_entries(receipts_hash, &proven.block.entries)
+        {
+            true => Ok(()),
+            false => Err(Violation::WrongEntries(header.height).into()),
+        }
+    }
+}
+
+/// Returns whether this build knows the rules of `header`, and those can prove a receipt.
+pub fn is_provable(header: &SignedHeader) -> bool {
+    header.get_rules().is_ok_and(|rules| rules.has_receipt_tree)
+}
