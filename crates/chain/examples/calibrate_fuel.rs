@@ -42,6 +42,7 @@ fn create_genesis(
             .map(|(key, value)| GenesisRow { key, value })
     });
     Ok(Genesis {
+        draw_keys: None,
         source: None,
         version: Version,
         protocol_version: PROTOCOL_VERSION,

@@ -160,6 +160,10 @@ fn check_incarnation(transaction: &Transaction, expected: Incarnation) -> Result
 
 pub(crate) fn check_options(transaction: &Transaction, rules: &Rules) -> Result<(), Refusal> {
     (transaction.check_calls()).map_err(|reason| Refusal::Malformed { reason })?;
+    if transaction.options.draw.is_some() {
+        let reason = "only the chain creates a transaction of format 4".to_owned();
+        return Err(Refusal::Malformed { reason });
+    }
     if !rules.has_idempotency_keys && transaction.options.incarnation.is_some() {
         return Err(Refusal::Malformed {
             reason: format!(

@@ -1,6 +1,7 @@
 //! Builds a block: executes transactions and records their inputs.
 
 mod scheduled_calls;
+mod tickets;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -139,6 +140,9 @@ impl Batch for RecordedBatch {
             }
         })?;
         let mut source = Recorder::new(&self.config, transaction.id(), transaction.max_cpu_us);
+        if let Some(terms) = &transaction.options.draw {
+            source.use_ticket(terms);
+        }
         let mut trial = self.trial;
         trial.assumes_slowest_code |= self.slow_contracts.contains(&transaction.contract);
         if self.kind != RunKind::Dry && source.share_prefix(&self.draw_prefixes[index]) {
@@ -157,7 +161,12 @@ impl Batch for RecordedBatch {
             watchdog.require_shared_code();
         }
         let parameters = &environment.epoch.parameters;
-        watchdog.start_timer(&*self.config.get_clocks().cpu, parameters, trial);
+        let clock = &*self.config.get_clocks().cpu;
+        match transaction.options.draw {
+            // A settlement that every leader abandoned would block its contract's later ones.
+            Some(_) => watchdog.start_stopwatch(clock),
+            None => watchdog.start_timer(clock, parameters, trial),
+        }
         let mut source = watchdog.supervise_source(source);
         let check_ns =
             (self.checked_abis).estimate_check_ns(state, transaction, environment.slot)?;
@@ -250,6 +259,8 @@ pub struct BlockBuilder {
     /// Set while [`Self::execute_scheduled_calls`] runs a call.
     is_call_scheduled: bool,
     is_full: bool,
+    /// Whether the current batch holds the builder's own entries of format 4.
+    accepts_draw_entries: bool,
 }
 
 impl BlockBuilder {
@@ -294,6 +305,7 @@ impl BlockBuilder {
             is_view_nullified: Arc::new(|| false),
             is_call_scheduled: false,
             is_full: false,
+            accepts_draw_entries: false,
         })
     }
 
@@ -398,6 +410,15 @@ impl BlockBuilder {
             if self.block.check_duplicate(transaction.id()).is_err() {
                 continue;
             }
+            if transaction.options.draw.is_some() && !self.is_next_draw_entry(transaction)? {
+                runs.push(RunReport {
+                    index,
+                    status: RunStatus::Invalid,
+                    cost: RunCost::default(),
+                    error_code: None,
+                });
+                continue;
+            }
             if self.is_known_excess_rejection(transaction.id()) {
                 runs.push(RunReport {
                     index,
@@ -496,7 +517,7 @@ impl BlockBuilder {
                 self.block.unhashed_write_count = (self.block.unhashed_write_count)
                     .saturating_add(extra_count.unwrap_or(usize::MAX));
                 let counts = executor.commit_transaction(&entry.receipt)?;
-                self.block.append_entry(&entry, counts, output.code_uses);
+                self.block.append_entry(&entry, counts, output.code_uses)?;
                 self.entries.push(entry);
                 self.is_full = budget.cold_keys == 0;
                 Ok(RunStatus::Included)

@@ -51,6 +51,10 @@ pub enum InvalidBlock {
     InvalidSeedProof { producer: Name },
     #[error("transaction {id}: draw {draw_index} is not derived from the block's seed")]
     WrongDraw { id: TransactionId, draw_index: u32 },
+    #[error("entry {id} neither records a requested seed nor settles its contract's oldest ticket")]
+    UnexpectedDrawEntry { id: TransactionId },
+    #[error("the signature for the tickets of block {height} does not verify")]
+    InvalidTicketSeed { height: u64 },
     #[error("transaction {id} uses {required} {resource}, but the block has {remaining} left")]
     LimitExceeded {
         id: TransactionId,
@@ -77,7 +81,7 @@ pub enum InvalidBlock {
 }
 
 impl InvalidBlock {
-    /// Returns the number of the broken rule, `"R1"` to `"R13"`, as in
+    /// Returns the number of the broken rule, `"R1"` to `"R14"`, as in
     /// `docs/reference/protocol.md`.
     pub fn rule(&self) -> &'static str {
         match self {
@@ -89,6 +93,7 @@ impl InvalidBlock {
             Self::InvalidSeedProof { .. } | Self::WrongDraw { .. } => "R8",
             Self::LimitExceeded { .. } => "R11",
             Self::CommitmentMismatch { .. } => "R12",
+            Self::UnexpectedDrawEntry { .. } | Self::InvalidTicketSeed { .. } => "R14",
             Self::UnexpectedScheduledCall { .. } | Self::MissingScheduledCall { .. } => "R13",
         }
     }

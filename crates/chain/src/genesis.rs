@@ -36,6 +36,10 @@ pub enum GenesisError {
     InvalidOperator,
     #[error("a key of genesis producer {name} is not a valid public key")]
     InvalidProducerKey { name: Name },
+    #[error(
+        "the draw_keys of the genesis need protocol version 5, and must be dealt to its producers"
+    )]
+    InvalidDrawKeys,
     #[error("genesis lists the name {name} twice, or it is reserved")]
     DuplicateName { name: Name },
     #[error("genesis account {name}: {error}")]
@@ -132,6 +136,12 @@ impl Chain {
             return Err(GenesisError::InvalidOperator);
         }
         write(state_key::epoch(0), &encode(&epoch))?;
+        if let Some(keys) = &genesis.draw_keys {
+            if !(rules.has_deferred_draws && keys.is_dealt_to(&epoch.producers)) {
+                return Err(GenesisError::InvalidDrawKeys);
+            }
+            write(state_key::draw_keys(&keys.producers_hash), &encode(keys))?;
+        }
 
         let (contracts, mut code_hashes) = (&genesis.contracts, BTreeSet::new());
         for contract in contracts {

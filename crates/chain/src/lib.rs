@@ -1,4 +1,4 @@
-//! The state transition: builds blocks, replays them and checks the validity rules R1 to R13.
+//! The state transition: builds blocks, replays them and checks the validity rules R1 to R14.
 //!
 //! [`BlockBuilder`] and [`BlockReplayer`] run the same code, [`execution`], and differ only in
 //! their input source. Replay is a pure function of the parent [`ChainState`] and the block.
@@ -42,6 +42,7 @@ mod seed_check;
 mod shared_sums;
 mod simulation;
 mod stopped_runs;
+mod ticket_queue;
 mod transaction_state;
 mod versioned_map;
 
@@ -57,3 +58,4 @@ pub use meterchain_vm::LogEntry;
 pub use replay_observer::ReplayObserver;
 pub use replayer::BlockReplayer;
 pub use simulation::{Simulation, SimulationWarning};
+pub use ticket_queue::SeedRequest;

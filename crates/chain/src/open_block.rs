@@ -23,8 +23,10 @@ use crate::budget::Budget;
 use crate::commit_log::WriteCounts;
 use crate::error::find_differing_field;
 use crate::execution::Environment;
+use crate::execution::check_draw_entry;
 use crate::executor::MAX_RUN_AHEAD;
 use crate::scheduled::DueCalls;
+use crate::ticket_queue::TicketQueue;
 use crate::versioned_map::{Position, Reader};
 use crate::{BlockError, Chain, ChainState, InvalidBlock, records};
 
@@ -91,6 +93,9 @@ impl SharedBlock {
         if transaction.is_scheduled() {
             return Ok(Account::default());
         }
+        if transaction.options.draw.is_some() {
+            return check_draw_entry(self.rules, state, transaction, self.context.slot);
+        }
         let sender = records::read_account(state, &transaction.sender)?;
         check_transaction(
             transaction,
@@ -117,6 +122,7 @@ pub(crate) struct OpenBlock {
     schedule: LeaderSchedule,
     pub time_range: TimeRange,
     pub budget: Budget,
+    pub tickets: TicketQueue,
     /// `None` once no scheduled call can follow.
     pub due_calls: Option<DueCalls>,
     ids: IndexSet<TransactionId, RandomState>,
@@ -220,6 +226,7 @@ impl OpenBlock {
             )?,
             ids: IndexSet::with_capacity_and_hasher(expected_entry_count, RandomState::new()),
             hasher: BodyHasher::new(rules),
+            tickets: TicketQueue::new(parent, slot),
             base_state,
             fold_job: None,
             folded_length: 0,
@@ -264,13 +271,14 @@ impl OpenBlock {
         entry: &BlockEntry,
         counts: WriteCounts,
         code_uses: Vec<CodeUse>,
-    ) {
+    ) -> Result<(), LocalFault> {
         self.unhashed_write_count = self.unhashed_write_count.saturating_add(counts.write_count);
         self.written_key_count = self.written_key_count.saturating_add(counts.new_key_count);
         self.ids.insert(entry.transaction.id());
         self.hasher.update(entry);
         self.code_uses.extend(code_uses);
         (self.code_uses).extend(find_deployment(self.shared.rules, entry));
+        self.tickets.append_entry(entry)
     }
 
     /// Folds the writes so far into the Merkle tree on the worker pool, while execution goes on. It
@@ -328,7 +336,7 @@ impl OpenBlock {
         let (state, ()) = workers.join(fold_writes, || {
             history.push_block(slot, seed, ids.into_iter().collect())
         });
-        let state = state?;
+        let mut state = state?;
         let SharedBlock {
             ref parent,
             context,
@@ -336,9 +344,15 @@ impl OpenBlock {
             ..
         } = *self.shared;
         let scheduled_epoch = records::read_epoch(&state, context.epoch.saturating_add(1))?;
-        let next_epoch = scheduled_epoch
-            .filter(|config| config.activation_height <= height.saturating_add(1))
-            .map(Arc::new);
+        let mut next_epoch =
+            scheduled_epoch.filter(|config| config.activation_height <= height.saturating_add(1));
+        if self.shared.rules.has_deferred_draws {
+            let writes = self.tickets.finish_block(&state, seed, &mut next_epoch)?;
+            if !writes.is_empty() {
+                state = state.apply(writes, &workers)?;
+            }
+        }
+        let next_epoch = next_epoch.map(Arc::new);
         let header = BlockHeader {
             protocol_version: parent.epoch.protocol_version,
             epoch: context.epoch,

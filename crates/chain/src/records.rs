@@ -22,12 +22,12 @@ pub fn read_account(state: &impl StateReader, name: &Name) -> Result<Option<Acco
     with_name_key(ACCOUNT_PREFIX, name, |key| read_record(state, key))
 }
 
-/// Returns the account of the sender of `transaction`. That of a scheduled call has none, and counts as empty.
+/// Returns the account of the sender of `transaction`. `system` has none, and counts as empty.
 pub fn read_sender(
     state: &impl StateReader,
     transaction: &meterchain_types::Transaction,
 ) -> Result<Option<Account>, LocalFault> {
-    match transaction.is_scheduled() {
+    match transaction.sender == Name::SYSTEM {
         true => Ok(Some(Account::default())),
         false => read_account(state, &transaction.sender),
     }
@@ -323,7 +323,7 @@ pub fn read_code(state: &impl StateReader, code_hash: &Hash) -> Result<Bytes, Lo
     })
 }
 
-fn read_record<T: BorshDeserialize>(
+pub(crate) fn read_record<T: BorshDeserialize>(
     state: &impl StateReader,
     key: &[u8],
 ) -> Result<Option<T>, LocalFault> {

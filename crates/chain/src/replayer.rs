@@ -127,6 +127,10 @@ impl BlockReplayer {
                 DueCalls::check_entry(&mut self.block.due_calls, &state, Some(entry))?;
             }
             self.block.check_duplicate(entry.transaction.id())?;
+            if entry.transaction.options.draw.is_some() {
+                let (tickets, chain_id) = (&mut self.block.tickets, self.block.shared.chain.id);
+                tickets.check_entry(&chain_id, &entry.transaction)?;
+            }
             self.block.budget = self.block.budget.subtract_entry(entry)?;
             if is_cancelled() {
                 return Ok(false);
@@ -143,7 +147,7 @@ impl BlockReplayer {
             (self.check_time_order(&entry.receipt))
                 .map_err(|error| to_block_error(entry, error))?;
             let counts = executor.commit_transaction(&entry.receipt)?;
-            self.block.append_entry(entry, counts, code_uses);
+            self.block.append_entry(entry, counts, code_uses)?;
         }
         if let Some(meter) = &self.block.shared.chain.replay_meter {
             let mut costs = &costs[..];

@@ -27,7 +27,9 @@ impl SeedCheck {
         let seed = self.seed_proof.seed();
         let find_error = |entry: &BlockEntry| {
             let id = entry.transaction.id();
-            let draw_index = find_wrong_draw(&seed, &id, &entry.receipt.inputs)?;
+            let (seed, drawn_id) = (entry.transaction.options.draw.as_ref())
+                .map_or((&seed, &id), |terms| (&terms.seed, &terms.ticket_id));
+            let draw_index = find_wrong_draw(seed, drawn_id, &entry.receipt.inputs)?;
             Some(InvalidBlock::WrongDraw { id, draw_index })
         };
         let groups = chunks.iter().flat_map(|chunk| chunk.chunks(GROUP_LENGTH));

@@ -113,6 +113,7 @@ fn create_action(chain: &ChainInfo, next: EpochConfig) -> SystemAction {
         protocol_version,
         producers: producers.clone(),
         parameters: parameters.clone(),
+        draw_keys: None,
     };
     if Rules::find(chain.protocol_version).is_none_or(|rules| action.exists_under(rules)) {
         return action;

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
+use meterchain_crypto::deal_draw_keys;
 use meterchain_devnet::{apply_leader_order, create_balance_rows};
 use meterchain_node::{NETWORK_KEY_FILE, store_genesis};
 use meterchain_platform::{SystemClock, WallClock};
@@ -199,6 +200,7 @@ impl CreateOptions {
         apply_leader_order(&mut producers, &self.leader_order, PROTOCOL_VERSION)?;
         Ok(Genesis {
             version: Version,
+            draw_keys: deal_draw_keys(&producers, rand::random()),
             protocol_version: PROTOCOL_VERSION,
             is_devnet: false,
             slot: self.slot.unwrap_or_else(|| get_slot(SystemClock.now_us())),

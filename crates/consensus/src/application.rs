@@ -30,6 +30,8 @@ pub enum Event {
         view: u64,
         block_id: Hash,
     },
+    /// This producer's vote to finalize `block_id` is on its disk, and has been sent.
+    FinalizeVoteSynced { block_id: Hash },
     /// A quorum voted to skip `view`.
     Nullified { epoch: u64, view: u64 },
     /// The view that was nullified last made no block of its leader `producer`, for `reason`.

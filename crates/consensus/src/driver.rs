@@ -306,7 +306,10 @@ impl<A: Application> Driver<A> {
             turns.clone(),
             observe_through,
         );
+        let public_key = self.config.keys.signing_key().public_key();
         let reporter = EngineReporter {
+            own_index: (start.config.find_producer(&public_key))
+                .map(|producer| start.config.get_voter_index(producer)),
             application: self.application.clone(),
             epoch: start.config.clone(),
             gate,

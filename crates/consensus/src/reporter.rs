@@ -19,6 +19,8 @@ use crate::{Application, ConsensusStatus, Event, GateState};
 pub(crate) struct EngineReporter<A> {
     pub application: A,
     pub epoch: Arc<EpochConfig>,
+    /// This producer's index among the voters.
+    pub own_index: Option<usize>,
     pub gate: SharedGate,
     pub turns: Turns,
     pub status: ConsensusStatus,
@@ -118,6 +120,12 @@ impl<A: Application> Reporter for EngineReporter<A> {
             Activity::Nullify(vote) => self.turns.update(|monitor, now| {
                 monitor.record_nullify_vote(vote.signer().into(), view, now)
             }),
+            // The engine reports its own vote only after it has synced its journal.
+            Activity::Finalize(vote) if self.own_index == Some(vote.signer().into()) => {
+                let block_id = Hash(vote.proposal.payload.0);
+                self.application
+                    .report(Event::FinalizeVoteSynced { block_id });
+            }
             Activity::Finalize(_) => {}
         }
         Feedback::Ok

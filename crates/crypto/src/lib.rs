@@ -6,6 +6,7 @@ mod finality;
 mod passkey;
 mod producer_keys;
 mod signing;
+mod threshold;
 mod verifier;
 
 pub use batch::SignatureBackend;
@@ -20,5 +21,9 @@ pub use producer_keys::{
 };
 pub use signing::{
     SecretKey, derive_devnet_key, sign_transaction, verify_authorization, verify_signature,
+};
+pub use threshold::{
+    RecoveryError, ThresholdScheme, ThresholdSigner, deal_devnet_draw_keys, deal_draw_keys,
+    verify_threshold_signature,
 };
 pub use verifier::TransactionVerifier;

@@ -43,6 +43,12 @@ impl ProducerKeys {
         SeedKey(self.vrf_keypair.public.to_bytes())
     }
 
+    /// Returns the secret of [`Self::seed_key`], to which a dealer encrypts this producer's share.
+    pub(crate) fn get_seed_scalar(&self) -> curve25519_dalek::Scalar {
+        let secret = self.vrf_keypair.secret.to_bytes();
+        curve25519_dalek::Scalar::from_bytes_mod_order(std::array::from_fn(|index| secret[index]))
+    }
+
     /// Evaluates the VRF on `input`. The same input always gives the same bytes.
     pub fn prove_seed(&self, input: &Hash) -> SeedProof {
         // The nonce is a hash of the secret nonce key, the input and this generator's output, so a

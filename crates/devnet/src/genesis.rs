@@ -189,8 +189,13 @@ pub(crate) fn create_genesis<'a>(
         &settings.leader_order,
         settings.protocol_version,
     )?;
+    let has_deferred_draws =
+        Rules::find(settings.protocol_version).is_some_and(|rules| rules.has_deferred_draws);
     Ok(Genesis {
         version: Version,
+        draw_keys: has_deferred_draws
+            .then(|| meterchain_crypto::deal_devnet_draw_keys(&producers))
+            .flatten(),
         protocol_version: settings.protocol_version,
         is_devnet: true,
         slot: settings.slot,

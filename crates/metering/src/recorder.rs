@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 
 use meterchain_platform::{Clocks, NodeEvent, emit_event};
-use meterchain_types::{Hash, Input, Parameters, SLOT_DURATION_US, TransactionId};
+use meterchain_types::{DrawTerms, Hash, Input, Parameters, SLOT_DURATION_US, TransactionId};
 
 use crate::draw_prefix::{DrawPrefix, SharedDrawPrefix};
 use crate::{Checkpoint, CheckpointKind, InputSource, MeterValue, TimeRange, derive_draw};
@@ -76,6 +76,7 @@ impl RecorderConfig {
 /// It clamps every sample, so a [`Replayer`](crate::Replayer) accepts the log whatever the clocks return.
 pub struct Recorder<'a> {
     config: &'a RecorderConfig,
+    seed: Hash,
     id: TransactionId,
     max_cpu_us: u64,
     inputs: Vec<Input>,
@@ -98,6 +99,7 @@ impl<'a> Recorder<'a> {
     pub fn new(config: &'a RecorderConfig, id: TransactionId, max_cpu_us: u64) -> Self {
         Self {
             config,
+            seed: config.seed,
             id,
             max_cpu_us,
             inputs: Vec::new(),
@@ -110,6 +112,11 @@ impl<'a> Recorder<'a> {
             shared_prefix: None,
             earlier_prefix: None,
         }
+    }
+
+    /// Draws from the seed and the id of a ticket, not from those of the block and the transaction.
+    pub fn use_ticket(&mut self, terms: &DrawTerms) {
+        (self.seed, self.id) = (terms.seed, terms.ticket_id);
     }
 
     /// Repeats the CPU readings of an earlier run in `prefix`, and stores this run's there at its
@@ -225,11 +232,11 @@ impl InputSource for Recorder<'_> {
                 checkpoint_count: self.checkpoint_count,
             });
         }
-        derive_draw(&self.config.seed, &self.id, self.draw_count, output);
+        derive_draw(&self.seed, &self.id, self.draw_count, output);
         if self.draw_count == 0 {
             emit_event(NodeEvent::RandomDrawn {
                 transaction_id: self.id.0,
-                seed: self.config.seed.0,
+                seed: self.seed.0,
                 first_byte: output.first().copied().unwrap_or(0),
             });
         }

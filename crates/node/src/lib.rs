@@ -28,6 +28,7 @@ mod recovery;
 mod rejoin;
 mod relay_host;
 mod resources;
+mod seed_shares;
 mod signature_stage;
 mod snapshots;
 mod stall_monitor;

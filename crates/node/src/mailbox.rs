@@ -11,6 +11,7 @@ use meterchain_types::{Certificate, Hash, LocalFault, Name, SignedHeader};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::ledger::ViewTracker;
+use crate::seed_shares::ShareInbox;
 use crate::wire::{BlockMessage, BlockPart, Round, encode_message};
 
 /// Holds every part of one block of the maximum size, twice.
@@ -81,6 +82,8 @@ pub(crate) struct LedgerMailbox {
     peer: mpsc::Sender<LedgerMessage>,
     views: ViewTracker,
     disk_operations: DiskOperations,
+    /// Bypasses the queues, so that a leader finds all shares at its next step.
+    pub shares: ShareInbox,
     /// See [`Self::with_relay`].
     relay: Option<Network>,
 }
@@ -116,6 +119,7 @@ impl LedgerMailbox {
                 peer,
                 views: views.clone(),
                 disk_operations,
+                shares: ShareInbox::default(),
                 relay: None,
             },
             LedgerMessages {

@@ -12,6 +12,8 @@ use meterchain_types::{
     SignedHeader, Version, decode, encode, get_encoded_length,
 };
 
+pub use crate::seed_shares::SeedShare;
+
 /// Encodes `message` behind the wire format's version tag.
 pub fn encode_message(message: &impl BorshSerialize) -> Bytes {
     encode(&(Version::<1>, message)).into()
@@ -76,6 +78,8 @@ pub enum BlockMessage {
     Compile(Round, Vec<Hash>),
     /// A part of a chunk, which a producer sends on to all others if it comes straight from the leader.
     Fragment(Fragment),
+    /// The sender's share of the seed of a block's tickets. It needs protocol version 5.
+    SeedShare(SeedShare),
 }
 
 /// Paces and repairs a stream. It affects no verdict. The other indexes up to 7 are reserved.

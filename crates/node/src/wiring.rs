@@ -33,6 +33,7 @@ use crate::recovery::RecoveredChain;
 use crate::rejoin::{create_chain_status, forward_conflicts, publish_chain_status};
 use crate::relay_host::RelayHost;
 use crate::resources::{NodeListener, NodeResources};
+use crate::seed_shares::SeedShares;
 use crate::signature_stage::{SignatureStage, VerifiedRange};
 use crate::snapshots::{SnapshotImporter, SnapshotRequests, SnapshotServer, SnapshotWriter};
 use crate::stream::{StreamEvent, StreamFeedback, StreamPublisher, StreamReceiver};
@@ -388,6 +389,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
         let (publisher, task) = StreamPublisher::start();
         self.tasks.spawn_shared("publisher", task.map(Ok));
         let services = LedgerServices {
+            seed_shares: SeedShares::new(self.chain.id(), self.mailbox.shares.clone()),
             publisher,
             history: self.resources.history.clone(),
             timers: self.feedback.timers.clone(),

@@ -56,6 +56,13 @@ pub enum NodeEvent {
     FuelIntervalUsed,
     /// A run accesses a key that can be on disk, after `previous_count` others.
     ColdKeyAccessed { previous_count: u32 },
+    /// The producer sent its share of `message`, for the tickets of the block at `height`.
+    SeedShareSent {
+        height: u64,
+        message: [u8; 32],
+        subject: [u8; 32],
+        signature: [u8; 48],
+    },
     /// A run of a transaction has made its first draw from `seed`.
     RandomDrawn {
         transaction_id: [u8; 32],

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use crate::cluster::studio::Studio;
 use crate::coin::DrawLog;
 use crate::scenario::MAX_COMMON_CLOCK_OFFSET_MS;
+use crate::ticket_adversary::TicketAdversary;
 
 /// Only the calls of `Fault::LargeReceipt` have receipts of this size.
 pub(crate) const LARGE_RECEIPT_BYTES: usize = 1_900;
@@ -33,6 +34,7 @@ pub(crate) struct Checker {
     pub chain: Chain,
     pub counters: crate::Counters,
     pub draws: DrawLog,
+    pub tickets: TicketAdversary,
     pub studio: Option<Studio>,
     pub is_halt_expected: bool,
     /// The block log of each running process, by machine index.
@@ -72,10 +74,13 @@ impl Checker {
         let (_, state) = chain.create_genesis(genesis, empty_state).unwrap();
         // Compiling during a transaction reads the CPU clock, which would make the first run differ.
         chain.prepare_contracts(&state).unwrap();
+        let mut tickets = TicketAdversary::default();
+        tickets.record_dealing(&state);
         Self {
             chain,
             counters: BTreeMap::new(),
             draws: DrawLog::default(),
+            tickets,
             studio: None,
             is_halt_expected: false,
             block_logs: BTreeMap::new(),
@@ -220,6 +225,8 @@ impl Checker {
                 "usage window of {name} at height {height}"
             );
         }
+        self.tickets.apply_block(block);
+        self.tickets.record_dealing(&state);
         self.entry_counts.push(block.entries.len());
         self.producers.push((
             (true_time_us - genesis_time_us) / 1_000,

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meterchain_chain::ChainState;
-use meterchain_crypto::{SecretKey, derive_devnet_key, sign_transaction};
+use meterchain_crypto::{SecretKey, deal_devnet_draw_keys, derive_devnet_key, sign_transaction};
 use meterchain_mempool::AdmissionResult;
-use meterchain_testkit::{Step, create_producer, encode_script, parse_name};
+use meterchain_testkit::{LossReaction, Step, create_producer, encode_script, parse_name};
 use meterchain_types::{
     Hash, Name, PROTOCOL_VERSION, Refusal, SignedTransaction, SystemAction, Transaction,
-    TransactionId, encode,
+    TransactionId, compute_epoch_base, encode,
 };
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
@@ -128,6 +128,21 @@ impl TransactionGenerator {
         self.sign_call(player_index, call, slot + COIN_LIFETIME_SLOTS)
     }
 
+    /// Returns a commit of a ticket from a random player. Some settlements fail after a loss.
+    pub fn generate_commit(&mut self, slot: u64) -> SignedTransaction {
+        use LossReaction::{Abort, EndlessLoop, GetTime, Nothing, Overflow};
+        let reaction =
+            [Nothing, Abort, Overflow, EndlessLoop, GetTime][self.rng.random_range(0..5)];
+        let call = (
+            "lottery",
+            "commit",
+            reaction.encode_args(200_000),
+            DEFAULT_MAX_CPU_US,
+        );
+        let player_index = self.rng.random_range(1..PLAYER_COUNT);
+        self.sign_call(player_index, call, slot + LIFETIME_SLOTS)
+    }
+
     /// Returns a call from the operator, who has no backlog.
     pub fn generate_light_call(&mut self, slot: u64) -> SignedTransaction {
         let call = ("arcade", "roll", Vec::new(), DEFAULT_MAX_CPU_US);
@@ -156,13 +171,32 @@ impl TransactionGenerator {
         indexes: impl Iterator<Item = usize>,
         head: &ChainState,
     ) -> SignedTransaction {
-        let action = SystemAction::ScheduleEpoch {
-            activation_height: head.header.height + self.rng.random_range(0..5),
-            protocol_version: PROTOCOL_VERSION,
-            producers: indexes
-                .map(|index| create_producer(&Machine::get_name(index)))
-                .collect(),
-            parameters: head.epoch.parameters.clone(),
+        let epoch = &head.epoch;
+        let activation_height = head.header.height + self.rng.random_range(0..5);
+        let producers =
+            Vec::from_iter(indexes.map(|index| create_producer(&Machine::get_name(index))));
+        let (protocol_version, parameters) = (PROTOCOL_VERSION, epoch.parameters.clone());
+        let action = match head.get_draw_keys(epoch).unwrap() {
+            Some(keys) => SystemAction::ChangeEpoch {
+                base: compute_epoch_base(
+                    epoch.protocol_version,
+                    &epoch.producers,
+                    &parameters,
+                    None,
+                ),
+                activation_height,
+                protocol_version,
+                draw_keys: deal_devnet_draw_keys(&producers)
+                    .filter(|_| !keys.is_dealt_to(&producers)),
+                producers,
+                parameters,
+            },
+            None => SystemAction::ScheduleEpoch {
+                activation_height,
+                protocol_version,
+                producers,
+                parameters,
+            },
         };
         let call = ("system", (&action).into(), action.encode_args(), 50_000);
         let transaction =

@@ -17,6 +17,7 @@ mod node_process;
 mod observation;
 mod runtime;
 mod scenario;
+mod ticket_adversary;
 mod topology;
 
 use std::collections::BTreeMap;
@@ -32,7 +33,7 @@ use tracing_subscriber::filter::Targets;
 
 pub use byzantine::{Attack, VotingStyle};
 pub use coin::LosingPath;
-pub use scenario::{DiskFault, Fault, Scenario, ScheduledFault};
+pub use scenario::{DiskFault, Fault, Scenario, ScheduledFault, TicketLoad};
 pub use topology::{RegionPair, Topology};
 
 /// How often each fault and rare path occurred.
@@ -108,6 +109,8 @@ pub fn run_scenario(scenario: &Scenario, log_filter: Targets) -> Result<Report, 
     let mut checker = checker.lock();
     let draw_counters = checker.draws.take_counters();
     checker.counters.extend(draw_counters);
+    let ticket_counters = std::mem::take(&mut checker.tickets.counters);
+    checker.counters.extend(ticket_counters);
     Ok(Report {
         fingerprint: format!("{schedule_digest}-{}", checker.get_head().header.id()),
         counters: checker.counters.clone(),

@@ -5,8 +5,9 @@ use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use meterchain_node::wire::SeedShare;
 use meterchain_platform::{NodeEvent, ObserverGuard, observe_events};
-use meterchain_types::{Hash, TransactionId};
+use meterchain_types::{Hash, ThresholdSignature, TransactionId};
 use tracing::field::Field;
 use tracing::subscriber::DefaultGuard;
 use tracing::{Dispatch, Event, Subscriber};
@@ -117,6 +118,20 @@ fn check_event(checker: &SharedChecker, event: NodeEvent) {
                 Hash(seed),
                 first_byte,
             );
+        }
+        NodeEvent::SeedShareSent {
+            height,
+            message,
+            subject,
+            signature,
+        } => {
+            let share = SeedShare {
+                subject: Hash(subject),
+                signature: ThresholdSignature(signature),
+            };
+            let (request, final_height) =
+                ((height, Hash(message)), checker.get_head().header.height);
+            return (checker.tickets).record_share(machine_index, request, share, final_height);
         }
         NodeEvent::TurnSkipped { reason } => {
             return checker.add_count(format!("skipped_turn.{reason}"), 1);

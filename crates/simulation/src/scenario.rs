@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use meterchain_testkit::{add_emitter_contract, create_genesis, parse_name};
+use meterchain_testkit::{add_emitter_contract, add_lottery_contract, create_genesis, parse_name};
 use meterchain_types::{Genesis, Name, Parameters, Rules};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
@@ -120,6 +120,15 @@ pub enum Fault {
     ExpectedHalt,
 }
 
+/// What the adversary of deferred draws does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TicketLoad {
+    /// It computes each seed as early as its keys and the shares in transit allow.
+    Observed,
+    /// It also cuts the power of all honest machines when it knows a seed whose block is not final.
+    Attacked,
+}
+
 /// One entry of a schedule.
 #[derive(Clone, Debug)]
 pub struct ScheduledFault {
@@ -174,6 +183,8 @@ pub struct Scenario {
     pub capacity_per_second: u64,
     /// Whether an account changes its key, its sponsorship and its code while calls depend on them.
     pub has_studio: bool,
+    /// If present, players keep committing tickets.
+    pub tickets: Option<TicketLoad>,
     /// The schedule.
     pub faults: Vec<ScheduledFault>,
 }
@@ -200,6 +211,7 @@ impl Scenario {
             transaction_time_us: 0,
             capacity_per_second: Parameters::DEFAULT_CAPACITY,
             has_studio: false,
+            tickets: None,
             faults: Vec::new(),
         }
     }
@@ -387,6 +399,9 @@ impl Scenario {
         }
         if (self.faults.iter()).any(|entry| matches!(entry.fault, Fault::Flip(_))) {
             add_coin_contract(&mut genesis);
+        }
+        if self.tickets.is_some() {
+            add_lottery_contract(&mut genesis, "lottery");
         }
         if self.has_studio {
             add_studio(&mut genesis);

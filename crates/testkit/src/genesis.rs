@@ -69,6 +69,7 @@ pub fn create_genesis(producer_count: usize, player_count: usize) -> Genesis {
     };
     Genesis {
         source: None,
+        draw_keys: None,
         version: Version,
         protocol_version: PROTOCOL_VERSION,
         is_devnet: true,

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::source::GenesisSource;
 use crate::{
-    AccountKey, EpochConfig, Hash, LocalFault, Name, Parameters, Producer, Rules, Version, decimal,
+    AccountKey, DrawKeys, EpochConfig, Hash, LocalFault, Name, Parameters, Producer, Rules,
+    Version, decimal,
 };
 
 const CHAIN_ID_DOMAIN: &str = "meterchain/genesis/v1";
@@ -35,6 +36,10 @@ pub struct Genesis<Accounts = Vec<GenesisAccount>, Rows: Default = Vec<GenesisRo
     /// The contracts, active from `slot`.
     #[serde(default)]
     pub contracts: Vec<GenesisContract<Rows>>,
+    /// The keys of deferred draws for `producers`. They need protocol version 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    pub draw_keys: Option<DrawKeys>,
     /// The file that holds the accounts and rows. With it, `accounts` has only the operator and
     /// `contracts` have no rows, so use [`Genesis::visit_items`].
     #[serde(skip)]
@@ -55,7 +60,10 @@ impl Genesis {
     /// Returns the chain id, which does not depend on the JSON formatting.
     pub fn compute_chain_id(&self) -> Hash {
         (self.source.as_ref()).map_or_else(
-            || Hash::of_value(CHAIN_ID_DOMAIN, self),
+            || match &self.draw_keys {
+                Some(keys) => Hash::of_value(CHAIN_ID_DOMAIN, &(self, keys)),
+                None => Hash::of_value(CHAIN_ID_DOMAIN, self),
+            },
             |source| source.chain_id,
         )
     }

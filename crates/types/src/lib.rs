@@ -20,6 +20,7 @@ mod change_slots;
 mod commitment;
 mod cost;
 pub mod decimal;
+mod draw_keys;
 mod encoded_receipt;
 mod encoding;
 mod epoch;
@@ -39,6 +40,7 @@ mod slot;
 pub mod state_key;
 mod system_action;
 mod system_request;
+mod ticket;
 pub mod timing;
 mod transaction;
 
@@ -54,6 +56,7 @@ pub use certificate::{Certificate, FinalBlock};
 pub use change_slots::ChangeSlots;
 pub use commitment::{BodyCommitments, BodyHasher};
 pub use cost::ResourceCost;
+pub use draw_keys::{Coefficient, DrawKeys, ThresholdSignature, compute_producers_hash};
 pub use encoded_receipt::EncodedReceipt;
 pub use encoding::{
     DecodeError, Version, decode, encode, encode_into, get_encoded_length, read_extended,
@@ -89,6 +92,7 @@ pub use slot::{
 };
 pub use system_action::SystemAction;
 pub use system_request::{AccountBase, SystemRequest};
+pub use ticket::{DrawTerms, Ticket};
 pub use transaction::{
     AbiFingerprint, CallRef, LeadingCall, MAX_AUTHORIZATIONS, MAX_CALLS, MAX_TRANSACTION_BYTES,
     SignedTransaction, Transaction, TransactionId, TransactionOptions,

@@ -157,6 +157,10 @@ pub enum ErrorCode {
     DrawBeforeLastCall,
     /// A scheduled call drew random bytes. It needs protocol version 5.
     ScheduledDraw,
+    /// A contract deferred a draw, but the producers have no draw keys. It needs protocol version 5.
+    DrawKeysMissing,
+    /// The settlement of a ticket read a clock, the height or a block's seed, or reserved fuel.
+    ForbiddenInSettlement,
 }
 
 impl ErrorCode {

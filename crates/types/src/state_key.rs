@@ -40,6 +40,11 @@ pub const MISSED_TURNS_PREFIX: u8 = 16;
 /// The first byte of [`key_holder`] keys.
 pub const KEY_HOLDER_PREFIX: u8 = 25;
 
+/// The first byte of [`draw_keys`] keys.
+pub const DRAW_KEYS_PREFIX: u8 = 22;
+/// The first byte of the records of pending tickets and their seeds.
+pub const TICKET_PREFIX: u8 = 23;
+
 /// Calls `visit` with the key that consists of `prefix` and `name`, without allocating.
 pub fn with_name_key<T>(prefix: u8, name: &Name, visit: impl FnOnce(&[u8]) -> T) -> T {
     let mut buffer = [0; Name::MAX_LENGTH + 2];
@@ -148,4 +153,9 @@ pub fn total_owed_bytes(debtor: &Name) -> Bytes {
 /// The key of the most fuel that `contract` can reserve for a draw, a Borsh `u64`.
 pub fn draw_limit(contract: &Name) -> Bytes {
     with_name_key(DRAW_LIMIT_PREFIX, contract, Bytes::copy_from_slice)
+}
+
+/// The key of the [`DrawKeys`](crate::DrawKeys) of the producers with `producers_hash`.
+pub fn draw_keys(producers_hash: &Hash) -> Bytes {
+    encode(&(DRAW_KEYS_PREFIX, producers_hash)).into()
 }

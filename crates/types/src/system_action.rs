@@ -6,8 +6,8 @@ use serde_json::Value;
 use strum::VariantNames;
 
 use crate::{
-    AccountKey, CallId, ErrorCode, Hash, Name, Parameters, PlayerKeyId, Producer, Role, Rules,
-    Sponsorship, SystemRequest, decimal, encode,
+    AccountKey, CallId, DrawKeys, ErrorCode, Hash, Name, Parameters, PlayerKeyId, Producer, Role,
+    Rules, Sponsorship, SystemRequest, ThresholdSignature, decimal, encode,
 };
 
 /// A system action. Its name is the variant in snake case and its arguments are the Borsh-encoded fields.
@@ -113,6 +113,10 @@ pub enum SystemAction {
         producers: Vec<Producer>,
         /// Its parameters.
         parameters: Parameters,
+        /// Their keys of deferred draws. They are the rest of the arguments, and need protocol version 5.
+        #[borsh(skip)]
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        draw_keys: Option<DrawKeys>,
     },
     /// The operator delegates rights to an account, or revokes them.
     SetRole {
@@ -163,6 +167,19 @@ pub enum SystemAction {
         #[serde(with = "decimal")]
         fuel: u64,
     },
+    /// The operator sets or replaces the keys of deferred draws of the current or the scheduled
+    /// producers. It needs protocol version 5.
+    SetDrawKeys {
+        /// The dealing.
+        keys: DrawKeys,
+    },
+    /// The leader records the seed of a block's tickets. No account can send it.
+    RecordSeed {
+        /// The block that committed the tickets.
+        height: u64,
+        /// The producers' threshold signature.
+        signature: ThresholdSignature,
+    },
 }
 
 impl SystemAction {
@@ -201,6 +218,13 @@ impl SystemAction {
         let mut args = encode(self).split_off(1);
         if let Self::RetryCall { proof, .. } = self {
             args.extend(proof);
+        }
+        if let Self::ChangeEpoch {
+            draw_keys: Some(keys),
+            ..
+        } = self
+        {
+            args.extend(encode(keys));
         }
         args
     }

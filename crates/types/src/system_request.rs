@@ -56,6 +56,12 @@ impl SystemRequest {
         {
             *proof = std::mem::take(&mut remaining);
         }
+        if let SystemAction::ChangeEpoch { draw_keys, .. } = &mut action
+            && rules.has_deferred_draws
+            && let Ok(keys) = decode(&remaining)
+        {
+            (*draw_keys, remaining) = (Some(keys), Vec::new());
+        }
         let digest = decode(&remaining).ok().filter(|_| rules.has_account_bases);
         let slot = decode(&remaining).ok().filter(|_| rules.has_change_slots);
         let base = (digest.map(AccountBase::Digest))

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use crate::byte_array::define_byte_array;
 use crate::encoding::{create_decode_error, encode_inline, read_extended, write_extended};
-use crate::{Authorization, Hash, Name, encode, get_encoded_length};
+use crate::{Authorization, DrawTerms, Hash, Name, encode, get_encoded_length};
 
 /// The maximum encoded size of a signed transaction. A deployment carries its module.
 pub const MAX_TRANSACTION_BYTES: usize = 576 * 1024;
@@ -23,6 +23,8 @@ const INLINE_ENCODING_BYTES: usize = 200;
 const CACHE_LINE_BYTES: usize = 64;
 /// The format of a transaction that names an incarnation.
 const FORMAT_3: u8 = 3;
+/// The format of the entries of deferred draws, which only the chain creates.
+const FORMAT_4: u8 = 4;
 
 define_byte_array!(
     /// The big-endian `expiry_slot` (8 bytes), then 24 bytes of a digest; see [`Transaction::compute_id`].
@@ -30,7 +32,7 @@ define_byte_array!(
 );
 
 impl TransactionId {
-    fn new(expiry_slot: u64, digest: &Hash) -> Self {
+    pub(crate) fn new(expiry_slot: u64, digest: &Hash) -> Self {
         let mut bytes = [0; 32];
         bytes[..8].copy_from_slice(&expiry_slot.to_be_bytes());
         bytes[8..].copy_from_slice(&digest.0[..24]);
@@ -82,6 +84,8 @@ pub struct TransactionOptions {
     pub incarnation: Option<u32>,
     /// The calls that run before the transaction's own, all with its outcome. They need format 3.
     pub leading_calls: Box<[LeadingCall]>,
+    /// Selects format 4, which has none of the other options, no `max_cpu_us`, salt or signature.
+    pub draw: Option<Box<DrawTerms>>,
 }
 
 /// The calls that a sender asks the chain to run. Its own fields hold the last call, which is usually
@@ -133,6 +137,10 @@ fn check_call_count(call_count: usize) -> Result<(), String> {
 
 impl BorshSerialize for Transaction {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if let Some(terms) = &self.options.draw {
+            let call = (&self.sender, &self.contract, &self.action, &self.args);
+            return (FORMAT_4, call, self.expiry_slot, terms).serialize(writer);
+        }
         let extension = (self.options.sponsor, self.options.abi_fingerprint);
         if let Some(incarnation) = self.options.incarnation {
             let terms = (self.max_cpu_us, incarnation, self.options.sponsor);
@@ -187,9 +195,13 @@ impl BorshDeserialize for Transaction {
                 }
                 extension = (sponsor, Option::deserialize_reader(reader)?);
             }
+            FORMAT_4 => {
+                let (call, expiry_slot, terms) = BorshDeserialize::deserialize_reader(reader)?;
+                return Ok(DrawTerms::create_transaction(terms, call, expiry_slot));
+            }
             _ => {
                 return Err(create_decode_error(format!(
-                    "unsupported format version {format}, expected 1 to {FORMAT_3}"
+                    "unsupported format version {format}, expected 1 to {FORMAT_4}"
                 )));
             }
         }
@@ -207,6 +219,7 @@ impl BorshDeserialize for Transaction {
                 abi_fingerprint,
                 incarnation,
                 leading_calls: leading_calls.into(),
+                draw: None,
             },
         })
     }
@@ -277,6 +290,9 @@ impl Transaction {
 
     /// `encoded` starts with the encoding of `self`, whose digest `get_digest` returns.
     fn derive_id(&self, encoded: &[u8], get_digest: impl FnOnce() -> Hash) -> TransactionId {
+        if let Some(terms) = &self.options.draw {
+            return terms.compute_entry_id(self.expiry_slot);
+        }
         let digest = match self.options.incarnation {
             Some(_) => {
                 let identity = &encoded[..get_encoded_length(&Identity(self))];
@@ -403,7 +419,11 @@ impl SignedTransaction {
                 "transaction size {byte_count} exceeds {MAX_TRANSACTION_BYTES} bytes"
             ));
         }
-        let is_from_chain = self.is_unsigned() && self.is_scheduled();
+        if self.options.draw.is_some() && !self.is_unsigned() {
+            return Err("a transaction of format 4 has no signature".to_owned());
+        }
+        let is_from_chain =
+            self.is_unsigned() && (self.is_scheduled() || self.options.draw.is_some());
         if !(is_from_chain || (1..=MAX_AUTHORIZATIONS).contains(&authorization_count)) {
             return Err(format!(
                 "transaction has {authorization_count} signatures, expected 1 to {MAX_AUTHORIZATIONS}"

@@ -73,9 +73,9 @@ impl Session<'_> {
     /// Refuses a reservation above the contract's draw limit. Only a run that outgrows its
     /// reservation can then reach that limit.
     fn apply_draw_limit(&mut self) -> Result<(), Halt> {
-        let Some(limits) = self.call.rules.engine.draw_limits else {
+        if self.call.rules.engine.draw_limits.is_none() {
             return Ok(());
-        };
+        }
         let Some(max_fuel) = self.host.read_draw_limit()? else {
             return Ok(());
         };
@@ -83,10 +83,18 @@ impl Session<'_> {
             return Err(ErrorCode::DrawLimitExceeded.into());
         }
         self.limit_fuel(max_fuel.saturating_add(self.prices.grow_memory.compute_fuel(1)));
-        self.module_budget = Some(ModuleBudget::new(limits.module_bytes));
-        // A higher limit is the operator's trust, and must not change what a reservation covers.
-        self.path_budget = (max_fuel <= limits.default_fuel).then(|| PathBudget::new(limits.pages));
+        self.limit_pages_and_modules(max_fuel);
         Ok(())
+    }
+
+    /// Starts the budgets that follow a draw in a contract with the draw limit `max_fuel`.
+    pub fn limit_pages_and_modules(&mut self, max_fuel: u64) {
+        if let Some(limits) = self.call.rules.engine.draw_limits {
+            self.module_budget = Some(ModuleBudget::new(limits.module_bytes));
+            // A higher limit is the operator's trust, and must not change what a reservation covers.
+            self.path_budget =
+                (max_fuel <= limits.default_fuel).then(|| PathBudget::new(limits.pages));
+        }
     }
 
     /// Returns whether less than an eighth of a limit is left, and callees have used over half of it.

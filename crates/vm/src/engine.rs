@@ -164,6 +164,9 @@ impl Engine {
     pub fn call(&self, host: &mut dyn Host, call: Call<'_>) -> Result<Execution, LocalFault> {
         let mut session = Session::new(self, host, call);
         let result = run_on_stack(|| {
+            if let Some(max_fuel) = session.host.get_settlement_fuel() {
+                session.begin_settlement(max_fuel)?;
+            }
             session.run_leading_calls()?;
             let frame = Frame::new(&mut session, call.contract, call.args);
             let return_value = frame.run_action(call.action)?;

@@ -25,6 +25,7 @@ const ACCOUNT_NAME: LengthLimit = LengthLimit(Name::MAX_LENGTH, ErrorCode::DataL
 const EVENT_NAME: LengthLimit = LengthLimit(Name::MAX_LENGTH, ErrorCode::EventLimitExceeded);
 const EVENT_DATA: LengthLimit = LengthLimit(MAX_EVENT_DATA_BYTES, ErrorCode::EventLimitExceeded);
 const MEMORY: LengthLimit = LengthLimit(usize::MAX, ErrorCode::MemoryOutOfBounds);
+const TICKET: LengthLimit = LengthLimit(MAX_TICKET_ARGUMENT_BYTES, ErrorCode::DataLimitExceeded);
 const DRAW: LengthLimit = LengthLimit(MAX_DRAW_BYTES, ErrorCode::InputLimitExceeded);
 
 impl LengthLimit {
@@ -245,26 +246,31 @@ impl Frame<'_, '_> {
     }
 
     pub fn get_height(&mut self, _: GuestMemory<'_>) -> Result<u64, Halt> {
+        self.session.refuse_in_settlement()?;
         Ok(self.session.call.height)
     }
 
     pub fn get_slot(&mut self, _: GuestMemory<'_>) -> Result<u64, Halt> {
+        self.session.refuse_in_settlement()?;
         Ok(self.session.call.slot)
     }
 
     pub fn get_time_us(&mut self, _: GuestMemory<'_>) -> Result<u64, Halt> {
+        self.session.refuse_in_settlement()?;
         self.session.count_input()?;
         self.session.charge_fuel(self.session.prices.read_time)?;
         self.session.host.read_time_us()
     }
 
     pub fn get_cpu_us(&mut self, _: GuestMemory<'_>) -> Result<u64, Halt> {
+        self.session.refuse_in_settlement()?;
         self.session.count_input()?;
         self.session.charge_fuel(self.session.prices.read_cpu)?;
         self.session.host.read_cpu_us(self.session.get_fuel())
     }
 
     pub fn reserve_fuel(&mut self, memory: GuestMemory<'_>, fuel: u64) -> Result<(), Halt> {
+        self.session.refuse_in_settlement()?;
         (self.session).reserve_fuel(fuel, memory.0.len() / PAGE_BYTES)
     }
 
@@ -294,12 +300,32 @@ impl Frame<'_, '_> {
         self.session.host.draw_random(output)
     }
 
+    pub fn defer_draw(
+        &mut self,
+        memory: GuestMemory<'_>,
+        action: u32,
+        action_len: u32,
+        args: u32,
+        args_len: u32,
+        max_fuel: u64,
+    ) -> Result<(), Halt> {
+        let action = memory.read_bytes(action, action_len, DATA)?;
+        let action = Name::from_bytes(action).map_err(|_| ErrorCode::UnknownAction)?;
+        let args = memory.read_bytes(args, args_len, TICKET)?;
+        (self.session).commit_ticket(*self.contract, action, args, max_fuel)
+    }
+
+    pub fn is_settlement(&mut self, _: GuestMemory<'_>) -> Result<i32, Halt> {
+        Ok(self.session.is_settling_action().into())
+    }
+
     pub fn get_block_seed(
         &mut self,
         memory: GuestMemory<'_>,
         height: u64,
         output: u32,
     ) -> Result<(), Halt> {
+        self.session.refuse_in_settlement()?;
         self.session.charge_fuel(self.session.prices.read_seed)?;
         let seed = self
             .session
@@ -438,21 +464,11 @@ impl Frame<'_, '_> {
         data: u32,
         data_len: u32,
     ) -> Result<(), Halt> {
-        let event_count = (self.session.events.len()).abs_diff(self.session.first_event_index);
-        if event_count >= self.session.call.rules.engine.max_events {
-            return Err(ErrorCode::EventLimitExceeded.into());
-        }
+        self.session.check_event_count()?;
         let name = memory.read_bytes(name, name_len, EVENT_NAME)?;
         let name = Name::from_bytes(name).map_err(|_| ErrorCode::EventLimitExceeded)?;
         let data = memory.read_bytes(data, data_len, EVENT_DATA)?;
-        self.session.event_bytes = self.session.event_bytes.saturating_add(data.len());
-        if self.session.event_bytes > MAX_TOTAL_EVENT_BYTES {
-            return Err(ErrorCode::EventLimitExceeded.into());
-        }
-        self.charge_cost(
-            self.session.prices.emit_event,
-            to_usize(name_len).saturating_add(data.len()),
-        )?;
+        self.session.charge_event(to_usize(name_len), data.len())?;
         self.session.events.push(Event {
             contract: *self.contract,
             name,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use meterchain_types::{
     CallReceipt, ErrorCode, Event, FailedCall, Hash, LeadingCall, LeadingResult, LocalFault, Name,
-    Rules, ScheduledCallId,
+    Rules, ScheduledCallId, Ticket, TransactionId,
 };
 
 use crate::{CodeUse, LogEntry, ModuleSize};
@@ -218,6 +218,12 @@ pub trait Host {
 
     /// Records or replays one draw that fills `output`.
     fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Halt>;
+
+    /// Returns the fuel that the transaction can use, if it settles a ticket.
+    fn get_settlement_fuel(&self) -> Option<u64>;
+
+    /// Charges the transaction for the settlement of `ticket`, and returns the ticket's id.
+    fn pay_for_ticket(&mut self, ticket: &Ticket) -> Result<TransactionId, Halt>;
 
     /// Starts a call that the action made after a draw. An error fails the transaction.
     fn begin_deferred_call(&mut self) -> Result<(), Halt>;

@@ -68,6 +68,8 @@ macro_rules! list_host_functions {
             ) -> i32;
             schedule_call(action: u32, action_len: u32, key: u64, slot: u64, args: u32, args_len: u32);
             cancel_scheduled_call(action: u32, action_len: u32, key: u64) -> i32;
+            defer_draw(action: u32, action_len: u32, args: u32, args_len: u32, max_fuel: u64);
+            is_settlement() -> i32;
         }
     };
 }

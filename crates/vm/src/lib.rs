@@ -40,6 +40,7 @@ mod native;
 mod native_stack;
 mod path_budget;
 mod session;
+mod ticket;
 mod validate;
 
 pub use block_usage::CodeUse;

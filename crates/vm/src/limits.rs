@@ -69,3 +69,5 @@ pub const MAX_INPUTS: usize = 256;
 pub const MAX_DRAW_BYTES: usize = 256;
 /// Length of the arguments of all calls after a draw, from protocol version 3 on.
 pub const MAX_DEFERRED_ARGUMENT_BYTES: usize = 64 * 1024;
+/// Length of the arguments of a ticket.
+pub const MAX_TICKET_ARGUMENT_BYTES: usize = 1024;

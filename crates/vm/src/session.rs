@@ -9,7 +9,7 @@ use meterchain_types::{
 use crate::counter::{Counter, STACK_OVERFLOW_BIT};
 use crate::deferred_call::{ModuleBudget, QueuedCall};
 use crate::fuel::CHECKPOINT_INTERVAL;
-use crate::limits::{MAX_INPUTS, WARM_CONTRACT_COUNT};
+use crate::limits::{MAX_INPUTS, MAX_TOTAL_EVENT_BYTES, WARM_CONTRACT_COUNT};
 use crate::path_budget::PathBudget;
 use crate::{Call, Engine, Execution, Halt, Host, LogEntry, to_fault, to_usize};
 
@@ -30,6 +30,8 @@ pub(crate) struct Session<'a> {
     pub event_bytes: usize,
     pub logs: Vec<LogEntry>,
     pub has_drawn: bool,
+    /// Whether the transaction settles a ticket.
+    pub is_settlement: bool,
     /// The modules for which [`Host::expect_load`] has been called.
     pub expected_loads: BTreeSet<Hash>,
     pub reserved_fuel: Option<u64>,
@@ -78,6 +80,7 @@ impl<'a> Session<'a> {
             event_bytes: 0,
             logs: Vec::new(),
             has_drawn: false,
+            is_settlement: false,
             expected_loads: BTreeSet::new(),
             reserved_fuel: None,
             requested_fuel: 0,
@@ -262,6 +265,24 @@ impl<'a> Session<'a> {
     /// that the host has seen is higher, because each one follows a charge.
     pub fn round_up_fuel(&mut self) {
         self.fuel = self.checkpoint_fuel;
+    }
+
+    /// Fails if the transaction can emit no further event.
+    pub fn check_event_count(&self) -> Result<(), ErrorCode> {
+        let event_count = self.events.len().abs_diff(self.first_event_index);
+        match event_count < self.call.rules.engine.max_events {
+            true => Ok(()),
+            false => Err(ErrorCode::EventLimitExceeded),
+        }
+    }
+
+    /// Counts and charges an event whose name has `name_len` bytes, and whose data has `data_len`.
+    pub fn charge_event(&mut self, name_len: usize, data_len: usize) -> Result<(), Halt> {
+        self.event_bytes = self.event_bytes.saturating_add(data_len);
+        if self.event_bytes > MAX_TOTAL_EVENT_BYTES {
+            return Err(ErrorCode::EventLimitExceeded.into());
+        }
+        self.charge_fuel((self.prices.emit_event).compute_fuel(name_len.saturating_add(data_len)))
     }
 
     /// Counts one entry of the input log.

@@ -7,7 +7,8 @@ use meterchain_metering::{CheckpointKind, InputSource};
 use meterchain_state::{ScanOrder, StateReader};
 use meterchain_types::state_key::{ACCOUNT_PREFIX, with_name_key, with_row_key};
 use meterchain_types::{
-    ErrorCode, Hash, LocalFault, Name, ScheduledCallId, get_encoded_length, state_key,
+    ErrorCode, Hash, LocalFault, Name, ScheduledCallId, Ticket, TransactionId, get_encoded_length,
+    state_key,
 };
 use meterchain_vm::{CodeUse, Halt, Host, ModuleSize, RowValue, ScanDirection};
 
@@ -26,6 +27,11 @@ pub(super) struct TransactionHost<'a, 'block, S: InputSource> {
     /// The contract that the transaction calls.
     pub contract: Name,
     pub sender: Name,
+    pub transaction_id: TransactionId,
+    /// The tickets that the transaction has committed.
+    pub ticket_count: u32,
+    /// Present in an entry of format 4.
+    pub settlement_fuel: Option<u64>,
     pub storage_deltas: &'a mut StorageDeltas,
     pub accessed_keys: AccessedKeys,
     pub entered_modules: EnteredModules,
@@ -313,7 +319,7 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
     }
 
     fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Halt> {
-        self.check_owed_bytes()?;
+        self.check_owed_bytes(&self.contract)?;
         if self.environment.rules.has_isolated_draws {
             self.storage_deltas.record_draw();
         }
@@ -321,6 +327,14 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
             .read_source(|source| source.draw_random(output))?;
         self.meter.is_drawn_action_running = true;
         Ok(self.meter.count_input(get_encoded_length(output))?)
+    }
+
+    fn get_settlement_fuel(&self) -> Option<u64> {
+        self.settlement_fuel
+    }
+
+    fn pay_for_ticket(&mut self, ticket: &Ticket) -> Result<TransactionId, Halt> {
+        self.prepare_ticket(ticket)
     }
 
     fn begin_deferred_call(&mut self) -> Result<(), Halt> {

@@ -94,6 +94,25 @@ impl<S: InputSource> Meter<S> {
         Ok(())
     }
 
+    /// Makes the run a settlement: with a `max_cpu_us` of 0, every reading and the bill are 0, and
+    /// no producer can stop it.
+    pub fn begin_settlement(&mut self) {
+        (self.reserved_fuel, self.is_reserved, self.stop_guard) = (u64::MAX, true, None);
+    }
+
+    /// Charges for a later settlement of `fuel` and `byte_count`, in full even within a reservation.
+    pub fn prepay_settlement(&mut self, fuel: u64, byte_count: usize) -> Result<(), ErrorCode> {
+        if let Some(mut resources) = self.resources {
+            resources.add_growth(self.band, fuel);
+            resources.add_bytes(byte_count);
+            if resources.compute_charge_us() > self.max_cpu_us {
+                return Err(ErrorCode::ResourcesExceeded);
+            }
+            self.resources = Some(resources);
+        }
+        Ok(())
+    }
+
     /// Counts the estimated compile time of a deployed module.
     pub fn count_compilation(&mut self, estimated_us: u64, rules: &Rules) -> Result<(), ErrorCode> {
         let previous = self.resources;

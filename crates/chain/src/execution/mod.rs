@@ -16,6 +16,7 @@ mod scheduled_call;
 mod settlement;
 mod stop_guard;
 mod system;
+mod ticket;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -41,6 +42,7 @@ pub(crate) use self::resources::ResourceCounter;
 use self::settlement::{Settlement, StorageDeltas};
 use self::stop_guard::StopGuard;
 pub(crate) use self::system::create_account;
+pub(crate) use self::ticket::check_draw_entry;
 use crate::RecentHistory;
 use crate::abi_check::find_abi_mismatch;
 use crate::block_state::{BlockState, BlockWrites};
@@ -269,7 +271,8 @@ pub(crate) fn run_with_allowance<S: InputSource>(
     available_us: Result<u64, WindowOverflow>,
     source: S,
 ) -> Result<TransactionRun, ExecutionError<S::Error>> {
-    let mut storage_deltas = StorageDeltas::default();
+    let is_prepaid = transaction.options.draw.is_some();
+    let mut storage_deltas = StorageDeltas::new(is_prepaid);
     let mut code_uses = Vec::new();
     let sponsored_unpaid_us = find_sponsored_unpaid_us(environment.rules, state, transaction)?;
     let verdict = match check_allowance(available_us, transaction) {
@@ -317,6 +320,9 @@ pub(crate) fn run_with_allowance<S: InputSource>(
         contract: transaction.contract,
         storage_deltas,
     };
+    if is_prepaid {
+        receipt.resource_us = 0;
+    }
     settlement.apply_to(state, &mut receipt)?;
     if let Some(error_code) = receipt.error_code {
         scheduled_call::postpone_call(environment, state, transaction, error_code)?;
@@ -369,7 +375,7 @@ fn run_action<S: InputSource>(
     let is_system = transaction.contract == Name::SYSTEM;
     let stop_guard = StopGuard::new(&environment.rules.engine)
         .filter(|_| is_interruptible(environment.rules, transaction));
-    let meter = Meter::start(
+    let mut meter = Meter::start(
         source,
         FuelBand::new(&environment.epoch.parameters),
         transaction.max_cpu_us,
@@ -377,7 +383,14 @@ fn run_action<S: InputSource>(
         unpaid_us,
         stop_guard,
     );
+    let settlement_fuel = (transaction.options.draw.as_ref()).map(|terms| terms.max_fuel);
+    if settlement_fuel.is_some() {
+        meter.begin_settlement();
+    }
     let mut host = TransactionHost {
+        transaction_id: transaction.id(),
+        ticket_count: 0,
+        settlement_fuel,
         environment,
         state,
         meter,

@@ -78,12 +78,12 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
         let sender_bytes = read_owed_bytes(self.state, &self.contract, &self.sender)?;
         let total_bytes = read_total_owed_bytes(self.state, &self.contract)?;
         Ok(sender_bytes.saturating_add(byte_count) <= guaranteed_bytes
-            || total_bytes.saturating_add(byte_count) <= self.read_debtor_limit(limits)?)
+            || total_bytes.saturating_add(byte_count)
+                <= self.read_debtor_limit(&self.contract, limits)?)
     }
 
-    fn read_debtor_limit(&self, limits: OwedCallLimits) -> Result<u64, Halt> {
-        let quota_bytes =
-            read_storage_quota(&self.state.ignore_sums(), &self.contract)?.unwrap_or(0);
+    fn read_debtor_limit(&self, debtor: &Name, limits: OwedCallLimits) -> Result<u64, Halt> {
+        let quota_bytes = read_storage_quota(&self.state.ignore_sums(), debtor)?.unwrap_or(0);
         Ok(quota_bytes.max(limits.min_debtor_bytes))
     }
 
@@ -168,16 +168,16 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
     }
 
     /// Fails a first draw if the owed calls of its sender, or those of all senders, exceed their limit.
-    pub fn check_owed_bytes(&self) -> Result<(), Halt> {
+    pub fn check_owed_bytes(&self, debtor: &Name) -> Result<(), Halt> {
         let limits = self.environment.rules.owed_call_limits;
         let Some(limits) = limits.filter(|_| !self.storage_deltas.has_drawn()) else {
             return Ok(());
         };
-        let total_bytes = read_total_owed_bytes(self.state, &self.contract)?;
+        let total_bytes = read_total_owed_bytes(self.state, debtor)?;
         if total_bytes <= limits.sender_bytes {
             return Ok(());
         }
-        let debtor_limit = self.read_debtor_limit(limits)?;
+        let debtor_limit = self.read_debtor_limit(debtor, limits)?;
         // Each account gets only one action's calls into the second half, so few cannot fill it.
         let sender_limit = if total_bytes > debtor_limit / 2 {
             0
@@ -185,7 +185,7 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
             limits.sender_bytes
         };
         if total_bytes > debtor_limit && limits.guaranteed_sender_bytes.is_none()
-            || read_owed_bytes(self.state, &self.contract, &self.sender)? > sender_limit
+            || read_owed_bytes(self.state, debtor, &self.sender)? > sender_limit
         {
             return Err(ErrorCode::QuotaExceeded.into());
         }

@@ -169,7 +169,7 @@ pub(crate) struct ResourceCounter {
     leaf_change_count: u64,
     module_byte_count: u64,
     instance_item_count: u64,
-    /// For the memory that the action grew after a draw, which its reservation did not cover.
+    /// For fuel outside the run's meter: memory grown after a draw, and the settlements of its tickets.
     growth_us: u64,
 }
 

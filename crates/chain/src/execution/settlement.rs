@@ -13,14 +13,23 @@ use crate::transaction_state::TransactionState;
 use crate::versioned_map::KeyId;
 
 /// The changes in the bytes that count against each contract's quota.
-#[derive(Default)]
 pub(super) struct StorageDeltas {
     pub total: BTreeMap<Name, i64>,
     /// `total` at the first draw. The quotas then apply only to this, which no draw has influenced.
     before_draw: Option<BTreeMap<Name, i64>>,
+    /// Whether the transaction settles a ticket, whose commit has passed the quota check and paid.
+    is_prepaid: bool,
 }
 
 impl StorageDeltas {
+    pub fn new(is_prepaid: bool) -> Self {
+        Self {
+            total: BTreeMap::new(),
+            before_draw: is_prepaid.then(BTreeMap::new),
+            is_prepaid,
+        }
+    }
+
     pub fn has_drawn(&self) -> bool {
         self.before_draw.is_some()
     }
@@ -35,7 +44,7 @@ impl StorageDeltas {
         state: &TransactionState<'_>,
         drawer: &Name,
     ) -> Result<(), Halt> {
-        let Some(deltas) = &self.before_draw else {
+        let Some(deltas) = self.before_draw.as_ref().filter(|_| !self.is_prepaid) else {
             return Ok(());
         };
         // A contract can pass its quota after a draw, and then makes no further draws.
@@ -91,7 +100,7 @@ impl Settlement {
             None => self.storage_deltas.apply_to(state, &self.contract),
         };
         discard_on_failure(result, state, receipt)?;
-        if receipt.outcome() == Outcome::Rejected {
+        if receipt.outcome() == Outcome::Rejected || self.storage_deltas.is_prepaid {
             return Ok(());
         }
         let result = self.charge_bill(state, receipt);

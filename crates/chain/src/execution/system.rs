@@ -3,11 +3,12 @@
 use meterchain_crypto::has_valid_keys;
 use meterchain_metering::InputSource;
 use meterchain_metering::window::{WindowOverflow, add_charge, compute_usage};
+use meterchain_state::StateReader;
 use meterchain_types::{
-    Account, AccountBase, AccountKey, ChangeSlots, ContractRecord, ContractVersion, EpochConfig,
-    ErrorCode, Event, Hash, KeyScope, LocalFault, MAX_LIFETIME_SLOTS, Name, Parameters, Producer,
-    Role, RoleGrant, SystemAction, SystemRequest, Transaction, UsageWindow, Version,
-    compute_epoch_base, state_key,
+    Account, AccountBase, AccountKey, ChangeSlots, ContractRecord, ContractVersion, DrawKeys,
+    EpochConfig, ErrorCode, Event, Hash, KeyScope, LocalFault, MAX_LIFETIME_SLOTS, Name,
+    Parameters, Producer, Role, RoleGrant, SystemAction, SystemRequest, Transaction, UsageWindow,
+    Version, compute_epoch_base, state_key,
 };
 use meterchain_vm::fuel::CHECKPOINT_INTERVAL;
 use meterchain_vm::{Execution, Halt, Host, validate_module};
@@ -117,6 +118,7 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
             | SystemAction::RetryCall { .. }
             | SystemAction::SetSponsorship { .. } => true,
             SystemAction::SetKeys { account, .. } => *account == self.sender,
+            SystemAction::RecordSeed { .. } => true,
             _ => false,
         };
         if is_open || self.sender == Name::OPERATOR {
@@ -293,6 +295,7 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
                 protocol_version,
                 producers,
                 parameters,
+                draw_keys,
             } => {
                 let current = environment.epoch;
                 let scheduled = read_epoch(self.host.state, current.epoch.saturating_add(1))?;
@@ -303,6 +306,17 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
                     scheduled.as_ref(),
                 );
                 require_condition(base == current_base, ErrorCode::StaleEpochChange)?;
+                if let Some(keys) = draw_keys {
+                    // Replacing the keys in use would change the seeds of pending tickets.
+                    let is_in_use = keys.is_dealt_to(&current.producers)
+                        && self
+                            .host
+                            .state
+                            .get(&state_key::draw_keys(&keys.producers_hash))?
+                            .is_some();
+                    require_condition(!is_in_use, ErrorCode::InvalidArguments)?;
+                    self.write_draw_keys(&keys, &producers)?;
+                }
                 self.schedule_epoch(activation_height, protocol_version, producers, parameters)
             }
             SystemAction::SetRole { account, role } => self.update_account(account, |account| {
@@ -349,10 +363,26 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
                 Ok(execution.result.map(drop)?)
             }
             SystemAction::CancelCall { id } => self.host.cancel_call(&id),
+            SystemAction::SetDrawKeys { keys } => {
+                let current = environment.epoch;
+                let scheduled = read_epoch(self.host.state, current.epoch.saturating_add(1))?;
+                let scheduled = scheduled.filter(|epoch| keys.is_dealt_to(&epoch.producers));
+                self.write_draw_keys(&keys, &scheduled.as_ref().unwrap_or(current).producers)
+            }
+            // The block's ticket queue checks and applies it.
+            SystemAction::RecordSeed { .. } => Ok(require_condition(
+                self.host.settlement_fuel.is_some(),
+                ErrorCode::Unauthorized,
+            )?),
             SystemAction::SetDrawLimit { contract, fuel } => {
                 Ok((self.host.state).write_record(&state_key::draw_limit(&contract), &fuel)?)
             }
         }
+    }
+
+    fn write_draw_keys(&mut self, keys: &DrawKeys, producers: &[Producer]) -> Result<(), Halt> {
+        require_condition(keys.is_dealt_to(producers), ErrorCode::InvalidArguments)?;
+        Ok((self.host.state).write_record(&state_key::draw_keys(&keys.producers_hash), keys)?)
     }
 
     fn schedule_epoch(

@@ -298,6 +298,7 @@ fn transaction_format_3_is_stable() {
         expiry_slot: 3_600_000_000,
         salt: 0x1122_3344_5566_7788,
         options: TransactionOptions {
+            draw: None,
             sponsor: Some(parse_name("arcade")),
             abi_fingerprint: Some(AbiFingerprint([1, 2, 3, 4, 5, 6, 7, 8])),
             incarnation: Some(2),
@@ -311,7 +312,7 @@ fn transaction_format_3_is_stable() {
 
     let call_count_offset = 1 + get_encoded_length(&transaction.sender);
     for (offset, value, expected) in [
-        (0, 4, "unsupported format version 4, expected 1 to 3"),
+        (0, 5, "unsupported format version 5, expected 1 to 4"),
         (
             call_count_offset,
             0,
@@ -399,6 +400,7 @@ fn formats_of_version_2_are_stable() {
     let (account, contract) = (parse_name("alice"), parse_name("arcade"));
     let mut transaction = chain.create_transaction("player0", "arcade", "raid", vec![1, 0, 0, 0]);
     transaction.options = TransactionOptions {
+        draw: None,
         sponsor: Some(contract),
         abi_fingerprint: Some(AbiFingerprint([1, 2, 3, 4, 5, 6, 7, 8])),
         incarnation: None,
@@ -490,6 +492,7 @@ fn formats_of_version_2_are_stable() {
     let producers = vec![create_producer("p0")];
     let actions = [
         SystemAction::ChangeEpoch {
+            draw_keys: None,
             base: compute_epoch_base(2, &producers, &PARAMETERS, Some(&chain.head.epoch)),
             activation_height: 14,
             protocol_version: 2,

@@ -39,4 +39,5 @@ mod slow_calls;
 mod sponsors;
 mod support;
 mod system_actions;
+mod tickets;
 mod worst_costs;

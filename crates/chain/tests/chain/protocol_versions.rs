@@ -16,6 +16,7 @@ fn create_change(
     let epoch = &chain.head.epoch;
     let scheduled = read_epoch(&chain.head.state, epoch.epoch + 1).unwrap();
     SystemAction::ChangeEpoch {
+        draw_keys: None,
         base: compute_epoch_base(
             epoch.protocol_version,
             &epoch.producers,
@@ -129,12 +130,14 @@ fn version_1_knows_nothing_of_version_2() {
     );
     for options in [
         TransactionOptions {
+            draw: None,
             sponsor: Some(account),
             abi_fingerprint: None,
             incarnation: None,
             leading_calls: Box::default(),
         },
         TransactionOptions {
+            draw: None,
             sponsor: None,
             abi_fingerprint: Some(AbiFingerprint::ZERO),
             incarnation: None,

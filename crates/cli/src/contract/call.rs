@@ -72,6 +72,7 @@ impl CallOptions {
             action,
             args,
             options: TransactionOptions {
+                draw: None,
                 sponsor: self.sponsor,
                 abi_fingerprint,
                 incarnation: None,

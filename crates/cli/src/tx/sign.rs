@@ -207,6 +207,7 @@ impl RequestEncoder {
             action,
             args,
             options: TransactionOptions {
+                draw: None,
                 sponsor,
                 abi_fingerprint,
                 incarnation: None,

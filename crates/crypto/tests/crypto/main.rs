@@ -2,3 +2,4 @@
 
 mod seed_proof;
 mod signatures;
+mod threshold;

@@ -43,6 +43,7 @@ use crate::metrics::NodeMetrics;
 use crate::peers::Mesh;
 use crate::progress::Progress;
 use crate::recovery::RecoveredChain;
+use crate::seed_shares::SeedShares;
 use crate::signature_stage::VerifiedRange;
 use crate::stream::{StreamEvent, StreamFeedback, StreamPublisher, report_early_vote};
 use crate::timer::{Timer, TimerSource, Uptime};
@@ -81,6 +82,7 @@ pub(crate) struct LedgerServices {
     pub history: HistoryStore,
     pub mempool: Mempool,
     pub inbox: Inbox,
+    pub seed_shares: SeedShares,
     pub mesh: Option<Mesh>,
     pub network: Network,
     pub metrics: Arc<NodeMetrics>,
@@ -120,6 +122,8 @@ pub(crate) struct Ledger {
     views: ViewTracker,
     /// The latest round whose leader has made this node compile.
     compilation_round: Round,
+    /// The last final block after which this node has sent its shares of the open seeds.
+    released_height: u64,
 }
 
 impl Ledger {
@@ -134,6 +138,7 @@ impl Ledger {
             build: None,
             views,
             compilation_round: Round::default(),
+            released_height: 0,
             services,
         }
     }
@@ -210,6 +215,13 @@ impl Ledger {
                 debug!(epoch, view, "saw a notarization");
                 self.fork_choice.record_notarization(Round { epoch, view });
             }
+            Event::FinalizeVoteSynced { block_id } => {
+                if let Some(mesh) = &self.services.mesh
+                    && let Some(state) = self.fork_choice.get_state(&block_id)
+                {
+                    self.services.seed_shares.release_with_vote(mesh, state)?;
+                }
+            }
             Event::Nullified { epoch, view } => {
                 self.fork_choice.record_nullification(Round { epoch, view });
             }
@@ -264,6 +276,7 @@ impl Ledger {
         self.apply_certificates().await?;
         let vote_time = self.answer_queries();
         self.publish_progress();
+        self.release_final_shares()?;
         while self.load_stored_block()? {}
         self.request_missing_blocks();
         if let Some(task) = self.fork_choice.find_replay_task(self.proposer.get_turn()) {
@@ -279,6 +292,18 @@ impl Ledger {
             self.block_sync.get_deadline(),
         ];
         Ok(deadlines.into_iter().flatten().min())
+    }
+
+    fn release_final_shares(&mut self) -> Result<(), LocalFault> {
+        let state = self.fork_choice.get_final_state();
+        if let Some(mesh) = &self.services.mesh
+            && self.released_height < state.header.height
+            && self.block_sync.get_status() < SyncStatus::Behind
+        {
+            self.released_height = state.header.height;
+            self.services.seed_shares.release_when_final(mesh, state)?;
+        }
+        Ok(())
     }
 
     /// Returns when a query that waits only for the wall clock must be evaluated again.

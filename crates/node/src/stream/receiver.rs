@@ -156,6 +156,9 @@ impl StreamReceiver {
             (Ok(BlockMessage::Certificate(certificate)), None) => {
                 return self.accept_certificate(certificate);
             }
+            (Ok(BlockMessage::SeedShare(share)), Some(peer)) => {
+                return self.ledger.shares.add_share(peer, share);
+            }
             (Ok(BlockMessage::Request { block_id }), Some(peer)) => {
                 return self
                     .ledger

@@ -19,13 +19,14 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256::Digest;
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_runtime::{Clock, Spawner, Supervisor};
-use meterchain_consensus::ConsensusConfig;
 use meterchain_consensus::control::{Availability, Body, ControlMessage, ControlSender, PollReply};
 use meterchain_consensus::mesh::{self, EpochSender, StartedMesh};
+use meterchain_consensus::{Channel, ConsensusConfig, MeshSender};
+use meterchain_node::wire::{BlockMessage, decode_message};
 use meterchain_testkit::{create_producer, derive_producer_keys};
 use meterchain_transport::NetworkKeys;
 use meterchain_types::timing::STATUS_INTERVAL;
-use meterchain_types::{Block, EpochConfig, Hash, decode};
+use meterchain_types::{Block, EpochConfig, Hash, Name, decode};
 use parking_lot::Mutex;
 use rand::RngExt;
 
@@ -150,7 +151,10 @@ impl ByzantineProducer {
                     current_view = current_view.max(view);
                 }
                 Some((key, _, bytes)) = control_messages.recv_with_key() => self.answer_poll(&control_sender, key, decode(bytes.as_ref()).unwrap()),
-                Some((peer, bytes)) = started.blocks.recv() => self.serve_block(&started.sender, peer, &bytes),
+                Some((peer, bytes)) = started.blocks.recv() => {
+                    self.serve_block(&started.sender, peer, &bytes);
+                    self.reflect_share(&started.sender, peer, &bytes);
+                }
                 _ = started.transactions.recv() => {}
                 () = context.sleep(Duration::from_millis(100)) => {}
             }
@@ -187,6 +191,16 @@ impl ByzantineProducer {
                 context.sleep(interval).await;
             }
         });
+    }
+
+    /// Returns an honest peer's share as its own, which is a point of the group and invalid.
+    fn reflect_share(&self, sender: &MeshSender, peer: Name, message: &Bytes) {
+        let is_accomplice =
+            (0..self.accomplice_keys.len()).any(|index| Machine::get_name(index) == peer.as_str());
+        if !is_accomplice && let Ok(BlockMessage::SeedShare(_)) = decode_message(message) {
+            self.checker.lock().add_count("tickets.invalid_shares", 1);
+            sender.send(Channel::Blocks, &[peer], message.clone());
+        }
     }
 
     fn should_respond(&self) -> bool {

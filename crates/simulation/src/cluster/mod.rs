@@ -5,7 +5,7 @@ pub(crate) mod studio;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use commonware_runtime::{Clock, Spawner, Supervisor, deterministic};
 use meterchain_mempool::{AdmissionResult, MempoolStatus, Origin};
@@ -21,7 +21,7 @@ use crate::machine::{Conditions, Disk, Machine};
 use crate::node_process::NodeProcess;
 use crate::observation::Monitor;
 use crate::runtime::{ProcessContext, SimulatedNetwork, WakeQueue, set_current_task};
-use crate::{DiskFault, Fault, Scenario, ScheduledFault};
+use crate::{DiskFault, Fault, Scenario, ScheduledFault, TicketLoad};
 
 /// The interval between submissions and supervision. It is coprime with the slot length.
 const TICK_MS: u64 = 151;
@@ -148,8 +148,7 @@ impl<'a> Cluster<'a> {
     pub async fn run(mut self) {
         let start_time = self.context.current();
         for (time_ms, step) in list_steps(self.scenario) {
-            self.context
-                .sleep_until(start_time + Duration::from_millis(time_ms))
+            self.wait_until(start_time + Duration::from_millis(time_ms))
                 .await;
             let is_transfer = matches!(step, Step::Transfer);
             self.apply_step(step);
@@ -163,6 +162,26 @@ impl<'a> Cluster<'a> {
         }
     }
 
+    /// Meanwhile lets the adversary of deferred draws act on each seed that it learns early.
+    async fn wait_until(&mut self, time: SystemTime) {
+        let early_seed = self.checker.lock().tickets.early_seed.clone();
+        if self.scenario.tickets == Some(TicketLoad::Attacked) {
+            tokio::select! {
+                biased;
+                () = early_seed.notified() => {
+                    if self.context.random_ratio(1, 3) {
+                        self.checker.lock().add_count("tickets.power_losses", 1);
+                        for index in self.scenario.list_honest_machines() {
+                            self.crash_node(index, DiskFault::PowerLoss);
+                        }
+                    }
+                }
+                () = self.context.sleep_until(time) => return,
+            }
+        }
+        self.context.sleep_until(time).await;
+    }
+
     fn apply_step(&mut self, step: Step<'_>) {
         let final_slot = self.checker.lock().get_head().header.slot;
         match step {
@@ -171,6 +190,9 @@ impl<'a> Cluster<'a> {
                 self.unsent
                     .extend(missing.map(|_| self.generator.generate_transfer(final_slot)));
                 self.unsent.push(self.generator.generate_action(final_slot));
+                if self.scenario.tickets.is_some() {
+                    self.unsent.push(self.generator.generate_commit(final_slot));
+                }
                 if let Some(studio) = &mut self.checker.lock().studio {
                     self.unsent.push(studio.generate_transaction(final_slot));
                 }
@@ -431,8 +453,9 @@ impl<'a> Cluster<'a> {
                     && status.final_height >= required_height
                     && process.mempool.get_status() == MempoolStatus::default()
             });
-            let has_recovered =
-                recovered_processes.count() == running_count && self.unsent.is_empty();
+            let has_recovered = recovered_processes.count() == running_count
+                && self.unsent.is_empty()
+                && self.checker.lock().tickets.is_settled();
             self.supervise_nodes();
             if has_recovered {
                 let bound_seconds = [5, 10, 20, 40, 90]

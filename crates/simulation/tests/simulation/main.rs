@@ -16,6 +16,7 @@ mod protocol_upgrade;
 mod regions;
 mod studio;
 mod thin_links;
+mod tickets;
 
 use meterchain_simulation::{Report, Scenario, run_scenario};
 

@@ -71,6 +71,7 @@ impl Genesis {
             parameters: outline.parameters.clone(),
             accounts,
             contracts: contracts.collect(),
+            draw_keys: outline.draw_keys.clone(),
             source: Some(GenesisSource {
                 chain_id,
                 outline,
@@ -128,6 +129,9 @@ fn read_items(
             let mut deserializer = serde_json::Deserializer::from_reader(open_buffered(open)?);
             Cursor(&mut pass, Position::Root).deserialize(&mut deserializer)?;
         }
+    }
+    if let Some(keys) = &outline.draw_keys {
+        pass.hash_value(keys);
     }
     Ok(Hash(pass.hasher.finalize().into()))
 }

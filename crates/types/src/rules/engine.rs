@@ -274,7 +274,7 @@ impl EngineRules {
     };
 
     pub(super) const V5: Self = Self {
-        host_function_count: 29,
+        host_function_count: 31,
         draw_limits: Some(DrawLimits {
             default_fuel: 16_000_000,
             module_bytes: 640 << 10,

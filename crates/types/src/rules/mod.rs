@@ -74,6 +74,8 @@ pub struct Rules {
     pub has_allowance_roles: bool,
     /// Whether a sponsor is charged at once for the resources that a bill does not cover.
     pub has_sponsor_overdrafts: bool,
+    /// Whether contracts can commit tickets, which the chain settles from a threshold seed.
+    pub has_deferred_draws: bool,
     /// Whether a recovery ends the account's sponsorship.
     pub ends_sponsorship_on_recovery: bool,
     /// Whether an overflowing division or conversion is `arithmetic_overflow`, and `cpu_exceeded`
@@ -96,6 +98,7 @@ impl Rules {
     pub const V1: &'static Self = &Self {
         version: 1,
         engine: EngineRules::V1,
+        has_deferred_draws: false,
         scheduled_calls: None,
         keeps_producer_order: false,
         has_substitutes: false,
@@ -133,6 +136,7 @@ impl Rules {
     pub const V2: &'static Self = &Self {
         version: 2,
         engine: EngineRules::V2,
+        has_deferred_draws: false,
         scheduled_calls: None,
         keeps_producer_order: false,
         has_substitutes: false,
@@ -202,8 +206,9 @@ impl Rules {
         version: 5,
         engine: EngineRules::V5,
         scheduled_calls: Some(ScheduleRules::V5),
-        system_action_count: 17,
+        system_action_count: 19,
         has_incarnations: true,
+        has_deferred_draws: true,
         has_substitutes: true,
         has_slot_in_resumed_seed: false,
         has_ordered_times: true,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use meterchain_platform::{CpuClock, SystemClock};
-use meterchain_types::{ErrorCode, Hash, LocalFault, Name, Rules};
+use meterchain_types::{ErrorCode, Hash, LocalFault, Name, Rules, Ticket, TransactionId};
 use meterchain_vm::{
     Call, Compilation, DEFAULT_CACHE_BYTES, Engine, Execution, Halt, Host, ModuleSize, RowValue,
     ScanDirection,
@@ -349,6 +349,14 @@ impl Host for TestHost {
     fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Halt> {
         output.fill(0x5a);
         Ok(())
+    }
+
+    fn get_settlement_fuel(&self) -> Option<u64> {
+        None
+    }
+
+    fn pay_for_ticket(&mut self, _: &Ticket) -> Result<TransactionId, Halt> {
+        Ok(TransactionId::ZERO)
     }
 
     fn begin_deferred_call(&mut self) -> Result<(), Halt> {

@@ -419,6 +419,7 @@ fn resolve_unsigned_request(
         expiry_slot: expiry_slot.map_or(head.header.slot + 1, |quantity| quantity.0),
         salt: 0,
         options: TransactionOptions {
+            draw: None,
             sponsor,
             abi_fingerprint,
             leading_calls: Box::default(),

@@ -4,7 +4,7 @@ use std::sync::Mutex;
 
 use bytes::Bytes;
 use meterchain_chain::execution::ContractRunner;
-use meterchain_types::{Hash, LocalFault, Name, ScheduledCallId};
+use meterchain_types::{Hash, LocalFault, Name, ScheduledCallId, Ticket, TransactionId};
 use meterchain_vm::{Call, Engine, Execution, Halt, Host, ModuleSize, RowValue, ScanDirection};
 
 /// One call from the engine to the chain.
@@ -203,6 +203,17 @@ impl Host for TracingHost<'_> {
     fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Halt> {
         let result = self.host.draw_random(output);
         self.record_result("draw_random", result, |()| hex::encode(output))
+    }
+
+    fn get_settlement_fuel(&self) -> Option<u64> {
+        self.host.get_settlement_fuel()
+    }
+
+    fn pay_for_ticket(&mut self, ticket: &Ticket) -> Result<TransactionId, Halt> {
+        let result = self.host.pay_for_ticket(ticket);
+        self.record_result("defer_draw", result, |id| {
+            format!("{}: ticket {id}", ticket.action)
+        })
     }
 
     fn begin_deferred_call(&mut self) -> Result<(), Halt> {

@@ -13,6 +13,7 @@ use meterchain_types::{Block, BlockContext, Hash, LocalFault, Name};
 use tracing::{debug, warn};
 
 use super::BuildPlan;
+use super::tickets::TicketSettler;
 use crate::forwarding::TransactionSource;
 use crate::ledger::fork_choice::ForkChoice;
 use crate::ledger::{LedgerServices, ViewTracker};
@@ -37,6 +38,9 @@ pub(in crate::ledger) struct Build {
     mempool: Mempool,
     stream: StreamPublisher,
     source: TransactionSource,
+    tickets: Option<TicketSettler>,
+    /// The time spent on seeds and settlements.
+    settlement_time: Duration,
     feedback: StreamFeedback,
     timers: TimerSource,
     limits: SizeLimits,
@@ -104,6 +108,8 @@ impl Build {
         Ok(Self {
             round,
             limits: SizeLimits::new(builder.get_usage()),
+            tickets: TicketSettler::start(&services.seed_shares, mesh, parent, &builder)?,
+            settlement_time: Duration::ZERO,
             parent_height: parent.header.height,
             fuel_per_slot: parent.epoch.parameters.fuel_per_slot,
             builder,
@@ -172,12 +178,13 @@ impl Build {
             }
         };
         let end_time = start_time + time.min(time_until_seal.max(STEP_TIME / 2));
-        self.has_backlog = false;
+        let had_backlog = std::mem::take(&mut self.has_backlog);
         if !self.is_full()
             && (self.limits).is_ahead_of_pace(self.builder.get_usage(), time_until_seal)
         {
             return Ok(start_time + STEP_TIME);
         }
+        let has_settlements = self.settle_tickets(had_backlog, seal_time, end_time)?;
         if !self.is_full() {
             self.source.collect_arrivals();
         }
@@ -194,7 +201,7 @@ impl Build {
         self.source.answer_holders();
         self.limit_unhashed_writes(seal_time)?;
         self.record_step(start_time);
-        if self.has_backlog || self.has_waiting_arrivals() {
+        if has_settlements || self.has_backlog || self.has_waiting_arrivals() {
             return Ok(start_time);
         }
         self.drain_time = self.timers.get_uptime();
@@ -224,6 +231,31 @@ impl Build {
             return Ok(true);
         }
         self.builder.finish_scheduled_calls().map(|()| false)
+    }
+
+    /// Returns whether settlements are left for the next step. Under a backlog they get as much time
+    /// as transactions do.
+    fn settle_tickets(
+        &mut self,
+        has_backlog: bool,
+        seal_time: Uptime,
+        end_time: Uptime,
+    ) -> Result<bool, LocalFault> {
+        let is_skipped =
+            self.is_full() || has_backlog && self.settlement_time > self.execution_time;
+        let Some(tickets) = self.tickets.as_mut().filter(|_| !is_skipped) else {
+            return Ok(false);
+        };
+        let start_time = self.timers.get_uptime();
+        let time_until_seal = seal_time.saturating_sub(start_time);
+        let has_settlements = tickets.execute_step(&mut self.builder, |usage| {
+            self.limits.find_reached(usage).is_some()
+                || self.limits.is_ahead_of_pace(usage, time_until_seal)
+                || self.limits.get_used_bytes(usage) >= self.step_end_bytes
+                || self.timers.get_uptime() >= end_time
+        })?;
+        self.settlement_time += self.timers.get_uptime() - start_time;
+        Ok(has_settlements)
     }
 
     /// Tells the capacity estimate about the entries of the step that began at `start_time`.
@@ -328,6 +360,8 @@ impl Build {
 
     /// Takes the latest arrivals unless others are waiting, and ends the stream.
     pub fn seal(mut self, services: &LedgerServices) -> Result<(Block, ChainState), LocalFault> {
+        // Recovering a seed now, and verifying it, would delay the votes.
+        self.tickets = None;
         if !self.has_backlog {
             self.execute_step(self.timers.get_uptime())?;
         }

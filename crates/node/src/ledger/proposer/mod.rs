@@ -7,6 +7,7 @@
 mod build;
 #[cfg(test)]
 mod tests;
+mod tickets;
 
 use std::time::Duration;
 

@@ -1,0 +1,65 @@
+//! Deferred draws within one transaction. [`crate::ticket_queue`] keeps the tickets between blocks.
+
+use meterchain_metering::InputSource;
+use meterchain_state::StateReader;
+use meterchain_types::{
+    Account, ErrorCode, Refusal, Rules, SignedTransaction, Ticket, TransactionId,
+    compute_producers_hash, get_encoded_length, state_key,
+};
+use meterchain_vm::Halt;
+
+use super::host::TransactionHost;
+use super::settlement::check_quota;
+use crate::{BlockError, InvalidBlock, records};
+
+impl<S: InputSource> TransactionHost<'_, '_, S> {
+    /// Checks and charges now whatever could stop the settlement of `ticket`, and returns its id.
+    pub(super) fn prepare_ticket(&mut self, ticket: &Ticket) -> Result<TransactionId, Halt> {
+        let environment = self.environment;
+        let producers_hash = compute_producers_hash(&environment.epoch.producers);
+        let keys_id = (self.state).intern_key(&state_key::draw_keys(&producers_hash))?;
+        if !self.state.ignore_sums().has_value(keys_id)? {
+            return Err(ErrorCode::DrawKeysMissing.into());
+        }
+        if records::read_draw_limit(self.state, &ticket.contract)?
+            .is_some_and(|max_fuel| ticket.max_fuel > max_fuel)
+        {
+            return Err(ErrorCode::DrawLimitExceeded.into());
+        }
+        // A settlement can pass both limits, as an action can after its draw.
+        self.check_owed_bytes(&ticket.contract)?;
+        check_quota(self.state, &ticket.contract, 0)?;
+        let byte_count = get_encoded_length(ticket);
+        let entry_fuel = (environment.rules.engine.fuel.transaction).compute_fuel(byte_count);
+        (self.meter).prepay_settlement(ticket.max_fuel.saturating_add(entry_fuel), byte_count)?;
+        let index = self.ticket_count;
+        self.ticket_count = index.saturating_add(1);
+        Ok(Ticket::compute_id(
+            &self.transaction_id,
+            index,
+            environment.slot,
+        ))
+    }
+}
+
+/// Takes the place of R2 for a `transaction` of format 4. Returns its sender's account, which may be
+/// banned, and does not exist for `system`.
+pub(crate) fn check_draw_entry(
+    rules: &Rules,
+    state: &impl StateReader,
+    transaction: &SignedTransaction,
+    slot: u64,
+) -> Result<Account, BlockError> {
+    let (id, contract) = (transaction.id(), transaction.contract);
+    if !rules.has_deferred_draws {
+        return Err(InvalidBlock::UnexpectedDrawEntry { id }.into());
+    }
+    // Running it now would fail it, and so let a pause cancel a win.
+    if records::read_active_deployment(state, &contract, slot)?
+        .is_some_and(|deployment| deployment.is_paused)
+    {
+        let refusal = Refusal::ContractPaused { contract }.into();
+        return Err(InvalidBlock::InvalidTransaction { id, refusal }.into());
+    }
+    Ok(records::read_sender(state, transaction)?.unwrap_or_default())
+}
