@@ -12,7 +12,7 @@ use tokio::net::TcpListener;
 use crate::config::ApiConfig;
 use crate::context::Context;
 use crate::health::SyncReport;
-use crate::link::ProvenBlock;
+use crate::link::{ProvenBlock, ProvenRows, RowsRefusal};
 use crate::queries::indexed_block::IndexedBlock;
 use crate::queries::topic_source::HeadTopics;
 use crate::services::Services;
@@ -69,6 +69,11 @@ impl Api {
         let blocks = blocks.iter().map(IndexedBlock::from_part).collect();
         (self.0.source).publish_final(blocks, head.into(), Some((age, report)));
         self.0.notify_head_change();
+    }
+
+    /// Verifies a follower's notices, whose block is published, and applies them to the row feeds.
+    pub async fn publish_remote_rows(&self, rows: ProvenRows) -> Result<(), RowsRefusal> {
+        crate::rows::accept_rows(&self.0, rows).await
     }
 
     /// Returns whether a client waits for the transaction `id`.

@@ -12,7 +12,8 @@ use meterchain_types::{
 
 use crate::error::{ApiError, ApiResult};
 use crate::link::{
-    Admission, BlockSearch, ForwardedRequest, ForwardedResponse, MinHeights, ProvenBlock, Selector,
+    Admission, BlockSearch, ForwardedRequest, ForwardedResponse, MinHeights, ProvenBlock, RowQuery,
+    Selector,
 };
 use crate::queries::head_state::{HeadState, RemoteState, StateView};
 
@@ -56,6 +57,12 @@ pub trait Upstream: Send + Sync {
 
     /// Undoes one call of [`Self::add_selector`].
     fn remove_selector(&self, selector: &Selector);
+
+    /// Makes the active follower, and each later one, send notices of `query` under `number`.
+    fn watch_rows(&self, number: u64, query: Arc<RowQuery>);
+
+    /// Undoes [`Self::watch_rows`].
+    fn unwatch_rows(&self, number: u64);
 
     /// Returns a height from which the published blocks have the entries of an added `selector`.
     fn get_covered_height(&self, selector: Selector) -> BoxFuture<'_, ApiResult<u64>>;

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meterchain_api::Api;
-use meterchain_api::link::{Finality, FollowerMessage, FollowerStatus, Reply, Request};
+use meterchain_api::link::{
+    Finality, FollowerMessage, FollowerStatus, ProvenRows, Reply, Request, RowsRefusal,
+};
 use meterchain_models::FollowerReport;
 use meterchain_storage::SignedLineage;
 use tokio::sync::{mpsc, watch};
@@ -145,10 +147,24 @@ async fn handle_messages(
                     .accept_state(height, age, contracts, status)
                     .await?;
             }
+            (FollowerMessage::Rows(rows), Some(_)) => accept_rows(&publisher, rows).await?,
             _ => return Err(Violation::Protocol("expected a status first").into()),
         }
     }
     Err(LinkError::closed("the link has closed"))
+}
+
+async fn accept_rows(publisher: &Publisher<'_>, rows: ProvenRows) -> Result<(), LinkError> {
+    if !publisher.shared.is_active(publisher.session) {
+        return Ok(());
+    }
+    let height = rows.height;
+    (publisher.api.publish_remote_rows(rows).await).map_err(|refusal| match refusal {
+        RowsRefusal::WrongProof => Violation::WrongState(height).into(),
+        RowsRefusal::UnknownBlock => LinkError::Closed(format!(
+            "it has sent rows of block {height}, which the gateway lacks"
+        )),
+    })
 }
 
 async fn accept_status(

@@ -1,11 +1,11 @@
-//! The transactions and the selectors whose entries the active follower must send. Its successor
+//! The entries and the rows that the active follower must send. Its successor
 //! gets the same, so a failover leaves no gap.
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use ahash::HashMap;
-use meterchain_api::link::{Admission, GatewayMessage, Selector};
+use meterchain_api::link::{Admission, GatewayMessage, RowQuery, Selector};
 use meterchain_types::{SignedTransaction, TransactionId};
 use tokio::sync::OnceCell;
 
@@ -17,6 +17,7 @@ pub struct Interests {
     link: Option<Arc<Link>>,
     ids: HashMap<TransactionId, WatchedId>,
     selectors: HashMap<Selector, SelectorUse>,
+    row_queries: HashMap<u64, Arc<RowQuery>>,
 }
 
 #[derive(Default)]
@@ -36,6 +37,9 @@ struct SelectorUse {
 impl Interests {
     /// Makes the follower of `link` send the blocks from `next_height` on.
     pub fn follow_link(&mut self, link: Arc<Link>, next_height: u64) {
+        for (number, query) in &self.row_queries {
+            link.send_message(&GatewayMessage::WatchRows(*number, RowQuery::clone(query)));
+        }
         link.send_message(&GatewayMessage::Follow {
             next_height,
             ids: self.ids.keys().copied().collect(),
@@ -109,6 +113,16 @@ impl Interests {
                 self.send_message(GatewayMessage::RemoveSelector(selector));
             }
         }
+    }
+
+    pub fn watch_rows(&mut self, number: u64, query: Arc<RowQuery>) {
+        self.send_message(GatewayMessage::WatchRows(number, RowQuery::clone(&query)));
+        self.row_queries.insert(number, query);
+    }
+
+    pub fn unwatch_rows(&mut self, number: u64) {
+        self.row_queries.remove(&number);
+        self.send_message(GatewayMessage::UnwatchRows(number));
     }
 
     /// Returns the height from which blocks cover `selector`, which its subscriptions request once.

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use meterchain_api::link::{
     Admission, BlockSearch, Finding, ForwardedRequest, ForwardedResponse, MinHeights, ProvenBlock,
-    Reply, Request, Selector,
+    Reply, Request, RowQuery, Selector,
 };
 use meterchain_api::{ApiError, ApiResult, Lookup, RemoteHead, Upstream};
 use meterchain_models::FollowerReport;
@@ -175,6 +175,14 @@ impl Upstream for Followers {
 
     fn remove_selector(&self, selector: &Selector) {
         self.0.interests.lock().remove_selector(selector);
+    }
+
+    fn watch_rows(&self, number: u64, query: Arc<RowQuery>) {
+        self.0.interests.lock().watch_rows(number, query);
+    }
+
+    fn unwatch_rows(&self, number: u64) {
+        self.0.interests.lock().unwatch_rows(number);
     }
 
     fn get_covered_height(&self, selector: Selector) -> BoxFuture<'_, ApiResult<u64>> {

@@ -22,6 +22,7 @@ use crate::error::ApiError;
 pub use crate::feeds::submission::MinHeights;
 use crate::health::SyncPhase;
 pub use crate::queries::postings::FilterField;
+pub use crate::rows::{RowQuery, RowsRefusal};
 
 /// The number is the version of the messages.
 pub const LINK_PATH: &str = "/link/1";
@@ -66,6 +67,10 @@ pub enum GatewayMessage {
     Unwatch(Vec<TransactionId>),
     /// Gets a reply with the same number. Replies can overtake each other.
     Call(u64, Request),
+    /// Starts the notices of a query, under this number. Those of a gateway's open queries precede
+    /// [`Self::Follow`], so that the first block covers them all.
+    WatchRows(u64, RowQuery),
+    UnwatchRows(u64),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -127,6 +132,29 @@ pub enum FollowerMessage {
         contracts: MultiProof,
     },
     Reply(u64, Result<Reply, RemoteError>),
+    /// It follows the [`Self::Applied`] of its height.
+    Rows(ProvenRows),
+}
+
+/// The watched queries that the blocks after `parent_height` can have changed, up to `height`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ProvenRows {
+    pub height: u64,
+    /// It is 0 if the queries are new to the follower.
+    pub parent_height: u64,
+    pub notices: Vec<(u64, RowNotice)>,
+    /// Of the state after `height`. The gateway requests what it lacks.
+    pub proof: MultiProof,
+    /// Whether every query has now had its notice up to `height`.
+    pub is_last: bool,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum RowNotice {
+    /// Only these state keys were written.
+    Keys(Vec<Vec<u8>>),
+    /// The rows and the table's definition must be read again.
+    Reread,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

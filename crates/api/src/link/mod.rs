@@ -10,5 +10,6 @@ mod retained_states;
 mod session;
 
 pub use self::messages::*;
-pub(crate) use self::retained_states::RetainedStates;
+pub(crate) use self::queries::prove_reads;
+pub(crate) use self::retained_states::{RetainedStates, StateWindow};
 pub(crate) use self::session::open_link;

@@ -32,6 +32,7 @@ use crate::http::request_scope::RequestScope;
 use crate::limits::Resource;
 use crate::queries::indexed_block::IndexedBlock;
 use crate::queries::postings::FilterKey;
+use crate::rows::{WatchCommand, serve_watches};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// A gateway that reads nothing for this long loses its link.
@@ -74,8 +75,19 @@ async fn serve_link(caller: Caller, socket: Socket) -> ApiResult<Infallible> {
     let _lease = caller.connection.acquire_lease(Resource::Streams, 1);
     let ((sink, mut input), (output, queue)) = (socket.split(), mpsc::channel(OUTPUT_QUEUE_LENGTH));
     let mut progress = caller.context.source.progress.subscribe();
+    let (states, (row_commands, commands)) = (
+        caller.context.retained_states.join_window(),
+        mpsc::unbounded_channel(),
+    );
+    let serve_rows = serve_watches(
+        caller.context.clone(),
+        states.clone(),
+        commands,
+        output.clone(),
+    );
     let mut session = Session {
-        states: caller.context.retained_states.join_window(),
+        states,
+        row_commands,
         caller,
         output,
         calls: JoinSet::new(),
@@ -109,6 +121,7 @@ async fn serve_link(caller: Caller, socket: Socket) -> ApiResult<Infallible> {
     tokio::select! {
         end = serve => end,
         end = write_messages(sink, queue) => end,
+        end = serve_rows => end,
     }
 }
 
@@ -168,6 +181,7 @@ struct Session {
     caller: Caller,
     states: Arc<StateWindow>,
     output: mpsc::Sender<Vec<u8>>,
+    row_commands: mpsc::UnboundedSender<WatchCommand>,
     calls: JoinSet<()>,
     ids: HashSet<TransactionId>,
     selection: Selection,
@@ -208,6 +222,12 @@ impl Session {
                 }
             }
             GatewayMessage::Call(number, request) => self.start_call(number, request),
+            GatewayMessage::WatchRows(number, query) => {
+                drop(self.row_commands.send(WatchCommand::Watch(number, query)));
+            }
+            GatewayMessage::UnwatchRows(number) => {
+                drop(self.row_commands.send(WatchCommand::Unwatch(number)));
+            }
         }
         Ok(())
     }
@@ -284,6 +304,7 @@ impl Session {
                 contracts: prove_reads(&head.chain_state.state, &[create_contracts_read()])?,
             };
             self.send_message(applied).await?;
+            drop(self.row_commands.send(WatchCommand::Advance(height)));
         }
         (self.send_blocks_through(delivered_height, false).await).map(drop)
     }

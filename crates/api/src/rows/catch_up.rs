@@ -16,7 +16,6 @@ use crate::context::Context;
 use crate::delivery::WakeQueue;
 use crate::error::{ApiError, ApiResult};
 use crate::limits::Resource;
-use crate::queries::indexes::report_incomplete_index;
 
 /// Beyond this many blocks, a feed or a resumed client gets a snapshot. It is about two minutes, well
 /// above the interval at which an idle client learns its position.
@@ -48,16 +47,20 @@ pub fn start_catch_up(feed: Arc<Feed>, mut loaded: Option<LoadedRows>) {
                 feed.fail(error);
                 None
             });
-            let mut wakeups = WakeQueue::default();
-            feed.queue_wakeups(&mut wakeups);
-            while wakeups.wake_batch() {
-                yield_now().await;
-            }
+            wake_members(&feed).await;
             if loaded.is_none() {
                 return;
             }
         }
     });
+}
+
+pub async fn wake_members(feed: &Feed) {
+    let mut wakeups = WakeQueue::default();
+    feed.queue_wakeups(&mut wakeups);
+    while wakeups.wake_batch() {
+        yield_now().await;
+    }
 }
 
 /// Returns `None` once the updater has the feed.
@@ -82,7 +85,7 @@ fn advance_feed(
         let delta =
             compute_block_delta(context, query, current, &feed.read_window(), height, state)?;
         match delta {
-            Some(delta) => drop(feed.publish_changes(height, current, delta)?),
+            Some(delta) => drop(feed.publish_changes(height, current, delta, false)?),
             None => selection = None,
         }
     }
@@ -90,11 +93,7 @@ fn advance_feed(
         Some(selection) => selection,
         None => {
             let selection = Selection::new(query, layout)?;
-            let rows = match selection.layout.is_complete {
-                true => Ok(Window::read(&selection, &block.state)?),
-                false => Err(report_incomplete_index(query.contract, &query.table)),
-            };
-            feed.publish_snapshot(end, rows);
+            feed.load_rows(end, &selection, &block.state)?;
             selection.into()
         }
     };
@@ -120,7 +119,9 @@ pub fn replay_changes(
         incarnation: head.get_incarnation(),
         height: last_height,
     };
-    if !is_near(after, end)
+    // A follower can prove only its latest states.
+    if context.gateway.is_some()
+        || !is_near(after, end)
         || !(context.get_node_services()?.state_store).can_cache_heights(after.height..=last_height)
     {
         return Ok(None);
@@ -195,8 +196,8 @@ fn compute_block_delta(
         }
     }
     let get_state = || match state {
-        Some(state) => Ok(state.clone()),
-        None => (state_store.read_state_at(height)?).ok_or_else(|| {
+        Some(state) => Ok(Box::new(state.clone())),
+        None => (state_store.read_state_at(height)?.map(Box::new)).ok_or_else(|| {
             ApiError::overloaded(format!("the state at height {height} was dropped"))
         }),
     };

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use meterchain_state::StateReader;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use slab::Slab;
 
@@ -16,6 +17,7 @@ use crate::caller::Caller;
 use crate::delivery::{Inbox, WakeQueue};
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{Lease, Resource};
+use crate::queries::indexes::report_incomplete_index;
 
 /// A backlog of changes is replaced by a snapshot once it exceeds both this and the snapshot.
 const MIN_BACKLOG_BYTES: usize = 64 << 10;
@@ -115,6 +117,7 @@ enum Phase {
 }
 
 pub struct Feed {
+    pub number: u64,
     pub query: Arc<RowQuery>,
     /// It is written only together with `state`, which is locked second.
     window: RwLock<Window>,
@@ -141,7 +144,7 @@ struct FeedState {
 }
 
 impl Feed {
-    pub fn new(query: Arc<RowQuery>, progress: Arc<Progress>) -> Self {
+    pub fn new(number: u64, query: Arc<RowQuery>, progress: Arc<Progress>) -> Self {
         let state = FeedState {
             phase: Phase::Loading,
             position: Position::default(),
@@ -156,6 +159,7 @@ impl Feed {
             lease: None,
         };
         Self {
+            number,
             query,
             window: RwLock::default(),
             state: state.into(),
@@ -207,35 +211,44 @@ impl Feed {
         (state.position, state.is_current) = (state.get_position(&self.progress), is_current);
     }
 
-    /// Replaces the rows. With an error, there are none until the next call.
-    pub fn publish_snapshot(&self, position: Position, rows: ApiResult<Window>) {
-        let (new_window, phase) = match rows {
-            Ok(window) => (window, Phase::Ready),
-            Err(error) => (Window::default(), Phase::Paused(error)),
+    /// Replaces the rows with those in `state`, or pauses the feed if its index is incomplete.
+    pub fn load_rows(
+        &self,
+        position: Position,
+        selection: &Selection,
+        state: &impl StateReader,
+    ) -> ApiResult<()> {
+        let (new_window, phase) = match selection.layout.is_complete {
+            true => (Window::read(selection, state)?, Phase::Ready),
+            false => {
+                let error = report_incomplete_index(self.query.contract, &self.query.table);
+                (Window::default(), Phase::Paused(error))
+            }
         };
         let mut window = self.window.write();
         let _previous_window = std::mem::replace(&mut *window, new_window);
         let mut state = self.state.lock();
-        state.log.clear();
-        (state.log_start_height, state.log_bytes) = (position.height, 0);
+        state.restart_log(position.height);
         (state.phase, state.position) = (phase, position);
         state.record_window(&window);
         drop((state, window));
+        Ok(())
     }
 
-    /// Takes the changes of the block `height`, the first with any since the feed's position.
-    /// Returns whether there were any.
+    /// Takes the changes of the block `height`, and returns whether the members have something new.
+    /// With `has_gap` they include those of earlier blocks, so the members get a snapshot instead.
     pub fn publish_changes(
         &self,
         height: u64,
         selection: &Selection,
         delta: Delta,
+        has_gap: bool,
     ) -> ApiResult<bool> {
         let position = Position {
             height,
             ..self.state.lock().position
         };
-        if delta.is_empty() {
+        if delta.is_empty() && !has_gap {
             self.state.lock().position = position;
             return Ok(false);
         }
@@ -248,6 +261,9 @@ impl Feed {
         state.trim_log(update.count_bytes());
         state.log_bytes += update.count_bytes();
         state.log.push_back(update);
+        if has_gap {
+            state.restart_log(height);
+        }
         state.position = position;
         state.record_window(&window);
         Ok(true)
@@ -350,22 +366,24 @@ impl Feed {
         (member.cursor, member.holding) = (cursor, holding);
     }
 
-    /// Returns the latest block at which the rows that the member `index` has taken are right.
-    pub fn find_member_position(&self, index: usize) -> Option<Position> {
-        let state = self.state.lock();
-        let (member, position) = (&state.members[index], state.get_position(&self.progress));
-        let is_caught_up = matches!(state.phase, Phase::Ready)
-            && member.cursor
-                >= Position {
-                    height: state.log_start_height,
-                    ..position
-                }
-            && state.find_update(index).is_none();
-        match member.holding {
-            Holding::Nothing | Holding::PauseNotice => None,
-            _ if is_caught_up => Some(member.cursor.max(position)),
-            _ => Some(member.cursor),
+    /// Moves the cursor of the member `index` to the latest block at which the rows that it has taken
+    /// are right, and returns it.
+    pub fn advance_cursor(&self, index: usize) -> Option<Position> {
+        let mut state = self.state.lock();
+        let position = state.get_position(&self.progress);
+        let log_start = Position {
+            height: state.log_start_height,
+            ..position
+        };
+        let is_read = matches!(state.phase, Phase::Ready) && state.find_update(index).is_none();
+        let member = &mut state.members[index];
+        if matches!(member.holding, Holding::Nothing | Holding::PauseNotice) {
+            return None;
         }
+        if is_read && member.cursor >= log_start {
+            member.cursor = member.cursor.max(position);
+        }
+        Some(member.cursor)
     }
 }
 
@@ -386,6 +404,11 @@ impl FeedState {
         let cursor = self.members[index].cursor;
         let log_index = self.log.partition_point(|update| update.position <= cursor);
         self.log.get(log_index).cloned()
+    }
+
+    fn restart_log(&mut self, height: u64) {
+        self.log.clear();
+        (self.log_start_height, self.log_bytes) = (height, 0);
     }
 
     /// Drops the oldest updates that may not stay beside one of `added_bytes`.

@@ -5,8 +5,10 @@
 
 mod catch_up;
 mod feed;
+mod link_watches;
 mod prefix_join;
 mod query;
+mod remote_feeds;
 mod subscription;
 mod updater;
 mod window;
@@ -19,10 +21,13 @@ use parking_lot::Mutex;
 
 pub use self::feed::Update;
 use self::feed::{Feed, Member};
-use self::query::RowQuery;
+pub use self::link_watches::{WatchCommand, serve_watches};
+pub use self::query::RowQuery;
+use self::remote_feeds::RemoteFeeds;
+pub use self::remote_feeds::{RowsRefusal, accept_rows};
 pub use self::subscription::{RowMessage, RowSubscription};
 use self::updater::Updater;
-pub use self::updater::update_feeds;
+use crate::context::Context;
 use crate::delivery::{Inbox, WakeQueue};
 
 /// The feeds of one node.
@@ -30,7 +35,19 @@ use crate::delivery::{Inbox, WakeQueue};
 pub struct RowHub {
     feeds: Mutex<HashMap<Arc<RowQuery>, Arc<Feed>>>,
     progress: Arc<Progress>,
+    next_feed_number: AtomicU64,
+    /// Idle on a gateway.
     updater: Updater,
+    /// Idle on any other node.
+    remote_feeds: RemoteFeeds,
+}
+
+/// Keeps the feeds current. It never returns.
+pub async fn update_feeds(context: Arc<Context>) {
+    match context.gateway {
+        Some(_) => remote_feeds::update_remote_feeds(context).await,
+        None => updater::update_local_feeds(context).await,
+    }
 }
 
 impl RowHub {
@@ -44,15 +61,28 @@ impl RowHub {
         if let Some(feed) = feeds.get(&query).filter(|feed| !feed.has_failed()) {
             return (feed.clone(), feed.add_member(member));
         }
-        let feed = Arc::new(Feed::new(query.into(), self.progress.clone()));
+        let upstream = member
+            .caller
+            .context
+            .gateway
+            .as_ref()
+            .map(|gateway| gateway.upstream.clone());
+        let number = self.next_feed_number.fetch_add(1, Ordering::Relaxed);
+        let feed = Arc::new(Feed::new(number, query.into(), self.progress.clone()));
         let index = feed.add_member(member);
         feeds.insert(feed.query.clone(), feed.clone());
         drop(feeds);
-        catch_up::start_catch_up(feed.clone(), None);
+        match upstream {
+            Some(upstream) => {
+                self.remote_feeds.insert_feed(feed.clone());
+                upstream.watch_rows(number, feed.query.clone());
+            }
+            None => catch_up::start_catch_up(feed.clone(), None),
+        }
         (feed, index)
     }
 
-    fn leave_feed(&self, feed: &Arc<Feed>, index: usize) {
+    fn leave_feed(&self, context: &Context, feed: &Arc<Feed>, index: usize) {
         let mut feeds = self.feeds.lock();
         if !feed.remove_member(index) {
             return;
@@ -61,7 +91,13 @@ impl RowHub {
             feeds.remove(&feed.query);
         }
         drop(feeds);
-        self.updater.close_feed(feed.clone());
+        match &context.gateway {
+            Some(gateway) => {
+                gateway.upstream.unwatch_rows(feed.number);
+                self.remote_feeds.remove_feed(feed);
+            }
+            None => self.updater.close_feed(feed.clone()),
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::http::StatusCode;
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use meterchain_abi::{Abi, Table};
 use meterchain_models::SubscribeRowsRequest;
@@ -10,6 +11,7 @@ use meterchain_state::{ScanOrder, StateReader};
 use meterchain_types::{Name, state_key};
 use serde_json::{Value, json};
 
+use super::window::SCAN_PAGE_ROW_COUNT;
 use crate::error::{ApiError, ApiResult};
 use crate::payload::append_json;
 use crate::queries::indexes::is_index_complete;
@@ -22,10 +24,10 @@ pub const MAX_ROW_BYTES: usize = 32 << 20;
 const MAX_KEY_TEXT_BYTES: usize = 2 << 10;
 
 /// Subscriptions with equal queries share one feed.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct RowQuery {
-    pub contract: Name,
-    pub table: String,
+    pub(super) contract: Name,
+    pub(super) table: String,
     /// A JSON array. Its bytes depend on the ABI, which can change during a subscription.
     key_parts: String,
     is_whole_key: bool,
@@ -34,7 +36,7 @@ pub struct RowQuery {
 }
 
 impl RowQuery {
-    pub fn from_request(request: SubscribeRowsRequest) -> ApiResult<Self> {
+    pub(super) fn from_request(request: SubscribeRowsRequest) -> ApiResult<Self> {
         if request.key.is_some() && request.prefix.is_some() {
             return Err(ApiError::malformed(
                 "expected only one of `key` and `prefix`",
@@ -148,6 +150,11 @@ impl Selection {
             id_offset: row_key_offset + query.table.len() + 1,
             row_key_offset,
         })
+    }
+
+    /// Returns whether one scan reads all of its rows.
+    pub fn fits_page(&self) -> bool {
+        self.limit <= SCAN_PAGE_ROW_COUNT
     }
 
     /// Appends the JSON string that identifies the row with the state key `key`.

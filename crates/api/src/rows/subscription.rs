@@ -85,7 +85,7 @@ impl RowSubscription {
 
     /// Returns the height from which the client would resume in `incarnation`, if it has rows.
     pub fn find_height(&self, incarnation: u32) -> Option<u64> {
-        let position = self.feed.find_member_position(self.member_index)?;
+        let position = self.feed.advance_cursor(self.member_index)?;
         let position = self
             .backlog
             .as_ref()
@@ -152,7 +152,9 @@ impl RowSubscription {
 
 impl Drop for RowSubscription {
     fn drop(&mut self) {
-        self.context.rows.leave_feed(&self.feed, self.member_index);
+        self.context
+            .rows
+            .leave_feed(&self.context, &self.feed, self.member_index);
     }
 }
 

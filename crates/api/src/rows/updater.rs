@@ -93,8 +93,8 @@ pub struct Updater {
 #[derive(Default)]
 struct FeedIndex {
     tables: HashMap<(Name, String), WatchedTable>,
-    /// By the address of the feed.
-    selections: HashMap<usize, Arc<Selection>>,
+    /// By the number of the feed.
+    selections: HashMap<u64, Arc<Selection>>,
 }
 
 struct WatchedTable {
@@ -191,7 +191,7 @@ impl Updater {
         for (feed, selection) in
             (changed_tables.into_iter()).flat_map(|table| table.feeds.into_values().flatten())
         {
-            index.selections.remove(&Arc::as_ptr(&feed).addr());
+            index.selections.remove(&feed.number);
             start_catch_up(
                 feed,
                 Some(LoadedRows {
@@ -243,11 +243,11 @@ impl Updater {
                 );
                 continue;
             }
-            let delta = window.compute_delta(&selection, runs, || Ok(block.state.clone()));
+            let delta = window.compute_delta(&selection, runs, || Ok(&block.state));
             drop(window);
-            match delta
-                .and_then(|delta| feed.publish_changes(block.position.height, &selection, delta))
-            {
+            match delta.and_then(|delta| {
+                feed.publish_changes(block.position.height, &selection, delta, false)
+            }) {
                 Ok(false) => continue,
                 Ok(true) => {}
                 Err(error) => {
@@ -271,13 +271,12 @@ impl FeedIndex {
         });
         (table.feeds.entry(selection.prefix.clone()).or_default())
             .push((feed.clone(), selection.clone()));
-        self.selections
-            .insert(Arc::as_ptr(feed).addr(), selection.clone());
+        self.selections.insert(feed.number, selection.clone());
     }
 
     fn remove_feed(&mut self, feed: &Arc<Feed>) {
         let table_key = (feed.query.contract, feed.query.table.clone());
-        if let Some(selection) = self.selections.remove(&Arc::as_ptr(feed).addr())
+        if let Some(selection) = self.selections.remove(&feed.number)
             && let Some(table) = self.tables.get_mut(&table_key)
             && let Some(feeds) = table.feeds.get_mut(&selection.prefix)
         {
@@ -324,8 +323,8 @@ fn count_writes(runs: &[WriteRun<'_>]) -> usize {
     runs.iter().map(|(_, indexes)| indexes.len()).sum()
 }
 
-/// Keeps the feeds current. It never returns.
-pub async fn update_feeds(context: Arc<Context>) {
+/// Keeps a node's feeds current. It never returns.
+pub async fn update_local_feeds(context: Arc<Context>) {
     // No inbox is woken before all feeds have a block's changes, so each socket writes once.
     let mut wakeups = WakeQueue::default();
     let mut unreadable_head = None;

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 
 use bytes::Bytes;
 use meterchain_state::{ChangeSet, ScanOrder, StateReader};
@@ -11,7 +11,7 @@ use super::query::{Selection, check_row_limits};
 use crate::error::ApiResult;
 
 /// A scan checks the limits after this many rows.
-const SCAN_PAGE_ROW_COUNT: usize = 256;
+pub const SCAN_PAGE_ROW_COUNT: usize = 256;
 
 /// Adjacent writes of one change set.
 pub type WriteRun<'a> = (&'a ChangeSet, Range<usize>);
@@ -74,25 +74,26 @@ impl Window {
     }
 
     /// Returns the part of `run`, whose keys have the selection's prefix, that can change the window.
-    pub fn narrow_run<'a>(
-        &self,
-        selection: &Selection,
-        (changes, indexes): WriteRun<'a>,
-    ) -> WriteRun<'a> {
-        let Some(boundary) = self.get_boundary(selection) else {
-            return (changes, indexes);
-        };
-        let is_ascending = selection.order == ScanOrder::Ascending;
-        let [low, high] = changes.split_indexes(indexes, |key| match key.cmp(boundary) {
-            Ordering::Equal => is_ascending,
-            ordering => ordering.is_lt(),
-        });
-        (changes, if is_ascending { low } else { high })
+    pub fn narrow_run<'a>(&self, selection: &Selection, run: WriteRun<'a>) -> WriteRun<'a> {
+        narrow_run(selection.order, self.get_boundary(selection), run)
+    }
+
+    /// Returns the changes that turn these rows into `other`.
+    pub fn compute_difference(&self, other: Self) -> Delta {
+        let removed_keys = self
+            .rows
+            .keys()
+            .filter(|key| !other.rows.contains_key(*key));
+        let mut changes = BTreeMap::from_iter(removed_keys.map(|key| (key.clone(), None)));
+        let changed_rows =
+            (other.rows.into_iter()).filter(|(key, text)| self.rows.get(key) != Some(text));
+        changes.extend(changed_rows.map(|(key, text)| (key, Some(text))));
+        Delta(changes)
     }
 
     /// Returns what one block changes. `runs` has its writes under the selection's prefix, oldest
     /// first. `get_state` returns the state after it, and is called only to refill the window.
-    pub fn compute_delta<'a, S: StateReader>(
+    pub fn compute_delta<'a, S: Deref<Target: StateReader + Sized>>(
         &self,
         selection: &Selection,
         runs: impl IntoIterator<Item = WriteRun<'a>>,
@@ -140,7 +141,7 @@ impl Window {
             let missing_count = selection.limit - row_count;
             scan_rows(
                 selection,
-                &get_state()?,
+                &*get_state()?,
                 Some(boundary),
                 missing_count,
                 |key, value| add_write(key, Some(value)),
@@ -214,4 +215,21 @@ pub fn find_run<'a>(changes: &'a ChangeSet, prefix: &[u8]) -> WriteRun<'a> {
     let [_, rest] = changes.split_indexes(changes.get_indexes(), |key| key < prefix);
     let [indexes, _] = changes.split_indexes(rest, |key| key.starts_with(prefix));
     (changes, indexes)
+}
+
+/// Returns the part of a run that is not after `boundary` in `order`.
+pub fn narrow_run<'a>(
+    order: ScanOrder,
+    boundary: Option<&[u8]>,
+    (changes, indexes): WriteRun<'a>,
+) -> WriteRun<'a> {
+    let Some(boundary) = boundary else {
+        return (changes, indexes);
+    };
+    let is_ascending = order == ScanOrder::Ascending;
+    let [low, high] = changes.split_indexes(indexes, |key| match key.cmp(boundary) {
+        Ordering::Equal => is_ascending,
+        ordering => ordering.is_lt(),
+    });
+    (changes, if is_ascending { low } else { high })
 }

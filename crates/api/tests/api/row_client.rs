@@ -9,6 +9,7 @@ use meterchain_testkit::parse_name;
 use meterchain_types::{SystemAction, state_key};
 use serde_json::{Value, json};
 
+use crate::gateway_fixture::wait_until;
 use crate::server::TestServer;
 use crate::socket_client::SocketClient;
 
@@ -84,6 +85,10 @@ impl TestServer {
         self.finalize_block(&[]).block.header.height
     }
 
+    pub async fn wait_for_height(&self, height: u64) {
+        wait_until(async || self.get_json("/v1/status").await["final_height"] == height).await;
+    }
+
     /// Subscribes as number 1 of a new socket, by default to `scores`.
     pub async fn subscribe_rows(&self, fields: Value) -> SocketClient {
         let mut socket = self.open_socket("").await;
@@ -102,31 +107,34 @@ impl SocketClient {
         self.send_json(message).await;
     }
 
-    /// Applies the next message to `rows`, and returns its height and whether it is a snapshot.
-    /// Each of its items must be a change.
+    /// Passes the next message to [`apply_update`].
     pub async fn receive_rows(&mut self, rows: &mut Rows) -> (u64, bool) {
-        let update = self.receive_message("rows").await;
-        let is_snapshot = update["is_snapshot"].as_bool().unwrap();
-        if is_snapshot {
-            rows.clear();
-        }
-        let parse_id = |id: &Value| {
-            let bytes = hex::decode(id.as_str().unwrap()).unwrap();
-            (bytes[0], u32::from_be_bytes(bytes[1..].try_into().unwrap()))
-        };
-        for id in update["removed"].as_array().unwrap() {
-            assert!(rows.remove(&parse_id(id)).is_some(), "{update}");
-        }
-        for row in update["rows"].as_array().unwrap() {
-            let (key, value) = (parse_id(&row["id"]), row["value"].as_u64().unwrap() as u32);
-            assert_eq!(row["key"], json!(key));
-            assert_ne!(rows.insert(key, value), Some(value), "{update}");
-        }
-        (update["height"].as_u64().unwrap(), is_snapshot)
+        apply_update(&self.receive_message("rows").await, rows)
     }
 
     /// Returns once the only subscription has reached `height`, without another message.
     pub async fn wait_until_position(&mut self, height: u64) {
         while self.get_status().await["subscriptions"][0]["next_height"] != height + 1 {}
     }
+}
+
+/// Returns the height of `update` and whether it is a snapshot. Each of its items must be a change.
+pub fn apply_update(update: &Value, rows: &mut Rows) -> (u64, bool) {
+    let is_snapshot = update["is_snapshot"].as_bool().unwrap();
+    if is_snapshot {
+        rows.clear();
+    }
+    let parse_id = |id: &Value| {
+        let bytes = hex::decode(id.as_str().unwrap()).unwrap();
+        (bytes[0], u32::from_be_bytes(bytes[1..].try_into().unwrap()))
+    };
+    for id in update["removed"].as_array().unwrap() {
+        assert!(rows.remove(&parse_id(id)).is_some(), "{update}");
+    }
+    for row in update["rows"].as_array().unwrap() {
+        let (key, value) = (parse_id(&row["id"]), row["value"].as_u64().unwrap() as u32);
+        assert_eq!(row["key"], json!(key));
+        assert_ne!(rows.insert(key, value), Some(value), "{update}");
+    }
+    (update["height"].as_u64().unwrap(), is_snapshot)
 }

@@ -1,149 +1,25 @@
 //! Row subscriptions give the rows at one height, and then exactly each block's changes.
 
-use std::collections::BTreeMap;
-
-use rand::rngs::StdRng;
-use rand::{RngExt, SeedableRng};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::incarnations::recover_chain;
 use crate::row_client::{Rows, create_table, encode_key};
+use crate::row_model::RowModel;
 use crate::server::{TestServer, run_test};
-use crate::socket_client::SocketClient;
-
-/// A subscriber, and the model of its query.
-struct Watcher {
-    query: Value,
-    socket: Option<SocketClient>,
-    rows: Rows,
-    /// The height at which it has `rows`.
-    height: Option<u64>,
-}
-
-impl Watcher {
-    fn generate(generator: &mut StdRng) -> Self {
-        let (group, limit) = (generator.random_range(0..2), generator.random_range(1..6));
-        let query = match generator.random_range(0..5) {
-            0 => json!({}),
-            1 => json!({ "prefix": group }),
-            2 => json!({ "key": [group, limit] }),
-            3 => json!({ "limit": limit, "reverse": generator.random_bool(0.5) }),
-            _ => {
-                json!({ "prefix": [group], "limit": limit, "reverse": generator.random_bool(0.5) })
-            }
-        };
-        Self {
-            query,
-            socket: None,
-            rows: Rows::new(),
-            height: None,
-        }
-    }
-
-    fn select_rows(&self, table: &Rows) -> Rows {
-        let Value::Object(query) = &self.query else {
-            unreachable!()
-        };
-        let mut rows = Vec::from_iter(table.clone());
-        rows.retain(|(key, _)| {
-            query
-                .get("key")
-                .is_none_or(|expected| *expected == json!(key))
-                && (query.get("prefix")).is_none_or(|prefix| *prefix == key.0 || prefix[0] == key.0)
-        });
-        if self.query["reverse"] == true {
-            rows.reverse();
-        }
-        rows.truncate(
-            self.query["limit"]
-                .as_u64()
-                .map_or(usize::MAX, |limit| limit as usize),
-        );
-        rows.into_iter().collect()
-    }
-
-    async fn connect(&mut self, server: &TestServer) {
-        let mut fields = self.query.clone();
-        if let Some(height) = self.height {
-            (fields["after_height"], fields["incarnation"]) = (json!(height), json!(0));
-        }
-        self.socket = Some(server.subscribe_rows(fields).await);
-    }
-
-    /// Expects one message for each block of `history` that has changed its rows.
-    async fn check_messages(&mut self, history: &BTreeMap<u64, Rows>) {
-        let mut socket = self.socket.take().unwrap();
-        if self.height.is_none() {
-            let (height, is_snapshot) = socket.receive_rows(&mut self.rows).await;
-            assert!(is_snapshot);
-            assert_eq!(
-                self.rows,
-                self.select_rows(&history[&height]),
-                "{}",
-                self.query
-            );
-            self.height = Some(height);
-        }
-        for (height, table) in history.range(self.height.unwrap() + 1..) {
-            let expected = self.select_rows(table);
-            if expected != self.rows {
-                let message = socket.receive_rows(&mut self.rows).await;
-                assert_eq!(
-                    (message, &self.rows),
-                    ((*height, false), &expected),
-                    "{}",
-                    self.query
-                );
-            }
-            self.height = Some(*height);
-        }
-        socket.wait_until_position(self.height.unwrap()).await;
-        self.socket = Some(socket);
-    }
-}
 
 #[test]
 fn subscribers_get_each_change_once_across_reconnections() {
     for seed in 0..3 {
         run_test(async |mut server| {
             server.prepare_scores();
-            let mut generator = StdRng::seed_from_u64(seed);
-            let mut watchers = Vec::from_iter((0..24).map(|_| Watcher::generate(&mut generator)));
-            let (mut table, mut history) = (Rows::new(), BTreeMap::new());
+            let mut model = RowModel::new(seed);
             for round in 0..80 {
-                for _ in 0..generator.random_range(0..4) {
-                    let generate_write = |_| {
-                        let key = (generator.random_range(0..3), generator.random_range(0..8));
-                        (
-                            key,
-                            generator
-                                .random_bool(0.6)
-                                .then(|| generator.random_range(0..3)),
-                        )
-                    };
-                    let writes = BTreeMap::from_iter((0..round % 7).map(generate_write));
-                    for (key, value) in &writes {
-                        table.remove(key);
-                        table.extend(value.map(|value| (*key, value)));
-                    }
-                    server.write_scores(writes);
-                }
                 // So many writes make the unlimited queries catch up on the read threads.
-                if round % 11 == 0 {
-                    server.write_scores((100..1_200).map(|number| ((1, number), None)));
-                }
-                history.insert(server.finalize_scores([]), table.clone());
+                model.finalize_block(&mut server, if round % 11 == 0 { 1_100 } else { 0 });
                 if round % 13 == 0 {
                     server.state_store.checkpoint().unwrap();
                 }
-                for watcher in &mut watchers {
-                    match (&watcher.socket, generator.random_range(0..10)) {
-                        (None, 0..3) => watcher.connect(&server).await,
-                        (Some(_), 0) => watcher.socket = None,
-                        (Some(_), 1..6) => watcher.check_messages(&history).await,
-                        _ => {}
-                    }
-                }
+                model.step_watchers(&server, true).await;
             }
         });
     }
@@ -251,45 +127,51 @@ fn only_an_upgrade_that_changes_the_table_gives_a_snapshot() {
 #[test]
 fn index_is_paused_while_it_is_built() {
     run_test(async |mut server| {
-        server.prepare_scores();
-        let deploy_index = |server: &mut TestServer, identity: &str| {
-            let index = json!({
-                "name": "ranks", "table": "scores", "identity": identity, "action": "build", "is_listed": true,
-            });
-            let tables = [create_table("ranks", "unit"), create_table("scores", "u32")];
-            server.deploy_tables(&tables, json!({ "indexes": [index] }))
-        };
-        let add_entry = |server: &mut TestServer, number, progress: String| {
-            server.write_rows([
-                (encode_key("ranks", (0, number)), Some(Vec::new())),
-                (b".index\0scores\0ranks\0".into(), Some(progress.into())),
-            ]);
-            server.finalize_scores([((0, number), Some(0))])
-        };
-        let [first, second] = ["a", "b"].map(|letter| letter.repeat(16));
-        deploy_index(&mut server, &first);
-        let query = json!({ "table": "ranks", "limit": 2, "reverse": true });
-        let mut socket = server.subscribe_rows(query.clone()).await;
-        assert_eq!(socket.receive_message("rows").await["rows"], json!([]));
-        add_entry(&mut server, 1, format!("{first}\0"));
-        assert_eq!(socket.receive_message("rows").await["is_snapshot"], false);
-
-        deploy_index(&mut server, &second);
-        let mut late_socket = server.subscribe_rows(query).await;
-        for socket in [&mut socket, &mut late_socket] {
-            let pause = socket.receive_message("rows_paused").await;
-            assert_eq!(pause["error"]["code"], "index_incomplete");
-            assert_eq!(socket.get_status().await["subscriptions"], json!([]));
-        }
-        add_entry(&mut server, 2, format!("{second}\x01"));
-        let height = add_entry(&mut server, 3, format!("{second}\0"));
-        for socket in [&mut socket, &mut late_socket] {
-            let update = socket.receive_message("rows").await;
-            let keys = [0, 1].map(|index| &update["rows"][index]["key"]);
-            let actual = json!([update["height"], update["is_snapshot"], keys]);
-            assert_eq!(actual, json!([height, true, [[0, 2], [0, 3]]]));
-        }
+        let api = server.clone();
+        check_index_pause(&mut server, &api).await;
     });
+}
+
+/// `api` is `server` or a gateway of it.
+pub async fn check_index_pause(server: &mut TestServer, api: &TestServer) {
+    server.prepare_scores();
+    let deploy_index = |server: &mut TestServer, identity: &str| {
+        let index = json!({
+            "name": "ranks", "table": "scores", "identity": identity, "action": "build", "is_listed": true,
+        });
+        let tables = [create_table("ranks", "unit"), create_table("scores", "u32")];
+        server.deploy_tables(&tables, json!({ "indexes": [index] }))
+    };
+    let add_entry = |server: &mut TestServer, number, progress: String| {
+        server.write_rows([
+            (encode_key("ranks", (0, number)), Some(Vec::new())),
+            (b".index\0scores\0ranks\0".into(), Some(progress.into())),
+        ]);
+        server.finalize_scores([((0, number), Some(0))])
+    };
+    let [first, second] = ["a", "b"].map(|letter| letter.repeat(16));
+    api.wait_for_height(deploy_index(server, &first)).await;
+    let query = json!({ "table": "ranks", "limit": 2, "reverse": true });
+    let mut socket = api.subscribe_rows(query.clone()).await;
+    assert_eq!(socket.receive_message("rows").await["rows"], json!([]));
+    add_entry(server, 1, format!("{first}\0"));
+    assert_eq!(socket.receive_message("rows").await["is_snapshot"], false);
+
+    api.wait_for_height(deploy_index(server, &second)).await;
+    let mut late_socket = api.subscribe_rows(query).await;
+    for socket in [&mut socket, &mut late_socket] {
+        let pause = socket.receive_message("rows_paused").await;
+        assert_eq!(pause["error"]["code"], "index_incomplete");
+        assert_eq!(socket.get_status().await["subscriptions"], json!([]));
+    }
+    add_entry(server, 2, format!("{second}\x01"));
+    let height = add_entry(server, 3, format!("{second}\0"));
+    for socket in [&mut socket, &mut late_socket] {
+        let update = socket.receive_message("rows").await;
+        let keys = [0, 1].map(|index| &update["rows"][index]["key"]);
+        let actual = json!([update["height"], update["is_snapshot"], keys]);
+        assert_eq!(actual, json!([height, true, [[0, 2], [0, 3]]]));
+    }
 }
 
 #[test]
