@@ -30,9 +30,9 @@ changes to the existing tests, except for three unit tests of `export`, and thos
 | `twice_the_capacity_keeps_goodput…` | A second order of blocks, with 10 slots of waiting | Stricter: the first order has 7 instead of 8 |
 | `producer_that_loses_15_percent…`, `message_loss_of_28_s…` | They count the declined turns that voters saw, divided by four, where 0.4.0 counted the leader's own | Stricter than `de503a64`, which counted none. The limits and seeds are those of 0.4.0, but the counter includes any leader's declined turn |
 | `incomplete_chunks_are_bounded_and_time_out` | 13 fragments within twice the bound instead of 4, and a timeout that follows the chunk's size | It follows the new accounting. Both the bound and the timeout are still asserted exactly |
-| `repeated_offers_reach_every_leader_at_any_delay` | It replaces a test in which any `f + 1` consecutive offers had distinct leaders | **Weaker:** it requires more than `f` leaders only within `20 n` offers, and not every leader, despite its name. The limits of `long_links` bound the delay |
+| `repeated_offers_reach_every_leader_at_any_delay` | It replaces a test in which any `f + 1` consecutive offers had distinct leaders | It required only more than `f` leaders within `20 n` offers. **Restored:** it requires every leader. That failed at a round trip of 500 ms, where every offer skipped exactly one turn and so reached 2 of 4 leaders. The distance now varies whenever the open turn is out of reach |
 | The audit's check of a block of rejections | Its root must change exactly if the modelled leader schedule does | As strict elsewhere. In such a block, a rejection's write would show only in the final dump. `protocol.md` had not said that an empty block can change the root |
-| The audit's end | It waits until each producer has all blocks | As strict for the history, which it still requires. A ready producer no longer promises it |
+| The audit's end | It waited until each producer had all blocks | **Restored:** a ready producer has its history again, and the wait is gone |
 | `long_keys_raise_the_charge_for_their_prefix…` | The checking model changed it: a short key's charge must not rise, and a long one's must | It follows the rule of version 5 |
 
 ## Stricter

@@ -81,9 +81,13 @@ impl Router {
         let elapsed = Duration::from_micros(wall_us - start_us);
         let extension = MAX_LATE_BUILD_TIME.saturating_sub(elapsed);
         // A long call needs more of the turn, and a distant node's calls always arrive at one phase.
-        let mut backlog_index = find_index(&|delay| FORWARDING_LEAD.min(delay / 2), extension);
+        let get_lead = |delay: Duration| FORWARDING_LEAD.min(delay / 2);
+        let mut backlog_index = find_index(&get_lead, extension);
         // A fixed distance could return a transaction to the same few leaders for ever.
-        if backlog_index > 1 {
+        let outbound_delay = open_turn.round_trip - self.get_inbound_delay(open_turn);
+        let always_misses_open_turn =
+            open_turn.round_trip + get_lead(outbound_delay) + ARRIVAL_MARGIN > SLOT;
+        if backlog_index > usize::from(!always_misses_open_turn) {
             let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(self.open_round.view);
             backlog_index = (backlog_index + hash as usize % 2).min(turns.len() - 1);
         }
@@ -170,9 +174,9 @@ mod tests {
                     view += select_indexes(&mut router, head, round_trip_ms, 0)[1] as u64 + 1;
                     view % producer_count
                 }));
-                let faulty_count = (producer_count as usize - 1) / 3;
-                assert!(
-                    leaders.len() > faulty_count,
+                assert_eq!(
+                    leaders.len() as u64,
+                    producer_count,
                     "round_trip_ms={round_trip_ms}"
                 );
             }
