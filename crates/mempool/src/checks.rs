@@ -161,9 +161,6 @@ impl Mempool {
                     return Ok(limits);
                 }
                 check_room(&pool, transaction, origin, limits)?;
-                if origin != Origin::Relay {
-                    pool.record_client_admission(transaction.sender);
-                }
                 pool.insert_entry(transaction, limits);
                 inserted_count += 1;
                 Ok(limits)
@@ -224,7 +221,7 @@ fn check_not_pending(pool: &Pool, transaction: &SignedTransaction) -> (Check, St
 }
 
 /// Checks that there is room for `transaction`, whose id has no entry. A follower has applied its
-/// own windows, and its client is waiting for a receipt.
+/// own admission control, and its client is waiting for a receipt.
 fn check_room(
     pool: &Pool,
     transaction: &SignedTransaction,
@@ -232,7 +229,7 @@ fn check_room(
     limits: StateLimits,
 ) -> Result<(), AdmissionResult> {
     if origin != Origin::Relay {
-        (pool.check_windows(transaction)).map_err(AdmissionResult::Refused)?;
+        (pool.check_horizon(transaction)).map_err(AdmissionResult::Refused)?;
     }
     (pool.check_limits(transaction, limits)).map_err(AdmissionResult::Refused)
 }
