@@ -269,7 +269,7 @@ impl Worker {
     }
 
     /// Returns the time to charge: that of the signature checks for each checking thread, and that of
-    /// the others for each core. Admitted transactions are exempt, since admission control bounds them.
+    /// the others for each core. Admitted transactions are exempt, since the pool's windows bound them.
     fn answer_requests(&self, checks: CheckedRequests) -> u64 {
         let batch = list_transactions(&checks.requests);
         let (results, inserted_count) = self.mempool.commit_batch(&batch, checks.checked);

@@ -1,72 +1,81 @@
-//! Admits what blocks will take within a horizon, and refuses the rest.
+//! Refuses what blocks would not take within a few seconds.
 //!
-//! A *queue* has room while the age of its oldest call, plus its work divided by the rate at which
-//! blocks take it, is within the horizon. Every call is admitted while the whole pool has room.
-//! Otherwise two smaller queues decide, so that only those who cause a backlog are refused: that of
-//! the call's action, and that of its sender if it has a backlog.
-//! `journal/decisions/scheduling/admission-horizon.md` has the measurements.
+//! Nothing is refused until transactions are *late*: three blocks have passed them over, and no missed
+//! slots explain the backlog. Their senders then get a *window*, a multiple of what recent blocks
+//! took from them. If many senders are late, the whole pool gets one too, of
+//! which a sender may fill less the more it has sent lately.
 
-mod cost;
-mod overload_clock;
-mod queue;
 #[cfg(test)]
 mod tests;
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use ahash::HashMap;
 use meterchain_types::timing::SLOT;
-use meterchain_types::{Name, Parameters, Refusal, SignedTransaction};
+use meterchain_types::{Name, Refusal};
 
-use self::cost::ActionKey;
-pub(crate) use self::cost::{ActionCosts, Call};
-use self::overload_clock::{OverloadClock, update_memory};
-use self::queue::{Queue, Sample, Wait};
-
-/// With the way to a leader and finality, this makes about 5 s.
-const HORIZON_BLOCKS: f64 = 7.5;
-/// A call is overdue if the block this many slots after its first possible one lacks it.
-const OVERDUE_SLOT_COUNT: u64 = 2;
-/// A sender's own pending work counts this much more for its calls, so that it leaves room for others.
-const OWN_WORK_SURCHARGE: f64 = 0.25;
-/// A sender with a backlog may always have this many pending, so that a call can pass one that is held back.
-const MIN_SENDER_COUNT: u64 = 2;
-/// Fewer senders with a backlog are limited by their own shares of a block, and not by its capacity.
-const MIN_COMPETING_SENDER_COUNT: usize = 16;
-/// A sender who has sent nothing lately may add this to the smallest horizon, however old others' calls are.
-const LIGHT_BLOCKS: f64 = 0.5;
-/// The part of its rate that a full shared queue keeps for senders who have sent nothing lately.
-const RESERVE_SHARE: f64 = 0.25;
-/// After this many blocks with refusals, the busiest senders get only the smallest horizon.
-const PENALTY_BLOCKS: u8 = 4;
+/// A transaction is late if the block this many slots after its first possible one lacks it.
+const LATE_SLOT_COUNT: u64 = 2;
+/// A sender may have this many blocks of service pending, besides those that are not final yet.
+const SENDER_WINDOW_BLOCKS: u64 = 2;
+/// The same for the pool, for a sender who has sent much and for one who has sent nothing.
+const MIN_POOL_WINDOW_BLOCKS: f64 = 0.5;
+const MAX_POOL_WINDOW_BLOCKS: f64 = 3.0;
+/// The bounds of a sender's smallest window. The lower one lets a call pass another that is held back.
+const MIN_SENDER_WINDOWS: (u64, u64) = (2, 8);
+/// Within those bounds, the smallest windows together hold this many blocks.
+const SHARED_WINDOW_BLOCKS: u64 = 4;
+/// A smaller block counts as this many transactions, since it may only show a lack of traffic.
+const MIN_BLOCK_COUNT: u64 = 16;
+const MIN_POOL_WINDOW: u64 = 1_024;
+/// With fewer late senders, their own windows bound the backlog.
+const MIN_LATE_SENDER_COUNT: usize = 16;
+/// Late transactions count as a backlog as far as this many blocks like the last one would take them.
+const DRAIN_BLOCK_COUNT: usize = 32;
+/// Dearer calls have a limited share of a block, so their backlog is no sign that blocks are full.
+const MAX_CHEAP_CPU_US: u64 = 1_000;
+/// Leaders give overdue transactions at least the inverse of this as their share.
+const MAX_LATE_FACTOR: f64 = 3.0;
 /// A sender's admissions count for one to two periods of this many slots.
 const USAGE_PERIOD_SLOTS: u64 = 8;
+/// A window ends after this many blocks without a sign of overload.
+const WINDOW_LIFETIME_BLOCKS: u8 = 8;
+/// While the backlog shrinks, a transaction is late only this many slots later.
+const SHRINKING_SLOT_COUNT: u64 = 4;
+/// A missed slot explains a backlog of this many blocks, since the next ones are small and
+/// players move between nodes.
+const BLOCKS_PER_MISSED_SLOT: f64 = 2.0;
+/// What remains of that allowance after each block while it is in use, and at other times.
+const PAUSE_DECAYS: [f64; 2] = [63.0 / 64.0, 15.0 / 16.0];
+/// The senders' windows end at once after this many blocks that had room for everything.
+const SPARE_BLOCK_COUNT: u64 = 3;
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 
-/// An action, and whether the calls are expensive.
-type SharedKey = (ActionKey, bool);
-
-#[derive(Default)]
-struct SharedQueue {
-    queue: Queue,
-    /// Rises with each block before which it has refused a call, up to [`PENALTY_BLOCKS`], and otherwise falls.
-    refusal_level: u8,
-    refusal_memory: u8,
-    has_refused: AtomicBool,
-    /// The cost of the calls of light senders since the last block.
-    light_cost: f64,
+/// How much of a sender's or the pool's transactions recent blocks took.
+#[derive(Clone, Copy, Default)]
+struct Window {
+    /// Follows an increase at once, and a decrease over several blocks.
+    count_per_block: u64,
+    remaining_blocks: u8,
 }
 
-/// The pool's work, as a whole and in parts.
-#[derive(Default)]
-pub(crate) struct Queues {
-    pool: Queue,
-    /// The senders with a backlog.
-    senders: HashMap<Name, Queue>,
-    shared: HashMap<SharedKey, SharedQueue>,
-    /// Whether the shared queues include the senders with a backlog.
-    are_senders_competing: bool,
+impl Window {
+    fn record_block(&mut self, included_count: u64, is_overloaded: bool) {
+        self.count_per_block = included_count.max((included_count + 3 * self.count_per_block) / 4);
+        self.remaining_blocks = match is_overloaded {
+            true => WINDOW_LIFETIME_BLOCKS,
+            false => self.remaining_blocks.saturating_sub(1),
+        };
+    }
+}
+
+/// An entry of the pool that a final block has included.
+#[derive(Clone, Copy)]
+pub(crate) struct Inclusion {
+    pub sender: Name,
+    pub first_slot: u64,
+    /// Its bill.
+    pub cpu_us: u64,
 }
 
 #[derive(Default)]
@@ -76,15 +85,24 @@ pub(crate) struct AdmissionControl {
     clock_slot: u64,
     /// The extra slots that a transaction needs for its way to a leader.
     path_slots: u64,
-    /// By how many slots the last block was later than usual, as when this node's replay falls behind.
-    lag_slots: u64,
-    overload: OverloadClock,
-    /// The admissions under overload, in this period and the previous one.
+    /// The backlog that recent missed slots explain. Up to that size no transaction is late, since
+    /// the fair order makes a busy sender wait for longer than the pause.
+    pause_count: f64,
+    /// The consecutive blocks that have left no transaction which had a whole slot to reach them.
+    spare_block_count: u64,
+    /// The pending transactions after the last block.
+    pool_count: u64,
+    /// Whether they were fewer than after the block before, without any window.
+    is_shrinking: bool,
+    senders: HashMap<Name, Window>,
+    pool: Window,
+    /// The admissions under the pool's window, in this period and the previous one.
     usage_counts: [HashMap<Name, u64>; 2],
-    /// Whether any call was refused since the last block.
-    has_refused: AtomicBool,
-    costs: ActionCosts,
-    queues: Queues,
+    /// The late transactions after the last block, and what they count as in the pool's window.
+    late_count: u64,
+    late_weight: u64,
+    /// How many more transactions may pass the pool's window before the next block.
+    reserve_count: u64,
 }
 
 impl AdmissionControl {
@@ -108,50 +126,45 @@ impl AdmissionControl {
     }
 
     /// Returns the first slot whose block can hold a transaction that arrives now.
-    fn get_first_slot(&self) -> u64 {
+    pub fn get_first_slot(&self) -> u64 {
         self.clock_slot.max(self.final_slot + 1)
     }
 
-    /// Describes `transaction`, which arrives now.
-    pub fn describe_call(
-        &self,
-        transaction: &SignedTransaction,
-        parameters: &Parameters,
-        is_expensive: bool,
-    ) -> Call {
-        let arrival = (self.get_first_slot(), self.overload.total_blocks);
-        Call::new(transaction, parameters, is_expensive, arrival)
+    /// Returns whether a pending transaction with `first_slot` is overdue: late, unless
+    /// a pause explains its wait. Leaders give those a share in the order of arrival.
+    pub fn is_overdue(&self, first_slot: u64) -> bool {
+        first_slot + LATE_SLOT_COUNT + self.path_slots <= self.final_slot
     }
 
-    fn classify_wait(&self, call: &Call) -> Wait {
-        match self
-            .final_slot
-            .saturating_sub(call.first_slot + self.path_slots)
-        {
-            0 => Wait::InTransit,
-            1..OVERDUE_SLOT_COUNT => Wait::Passed,
-            _ => Wait::Overdue,
-        }
+    /// Returns whether a transaction with `first_slot` is late if the last final block lacks it.
+    pub fn is_late(&self, first_slot: u64) -> bool {
+        let shrinking_slots = SHRINKING_SLOT_COUNT * u64::from(self.is_shrinking);
+        self.pool_count as f64 >= self.pause_count && self.is_overdue(first_slot + shrinking_slots)
     }
 
-    /// Returns whether leaders should give the pending `call` a share in the order of arrival.
-    pub fn is_overdue(&self, call: &Call) -> bool {
-        self.classify_wait(call) == Wait::Overdue
+    /// Returns the blocks that a pending transaction waits for on an idle chain.
+    fn count_transit_blocks(&self) -> u64 {
+        (self.get_first_slot() - self.final_slot).saturating_add(self.path_slots)
     }
 
-    /// Returns the blocks of work that any queue may hold: those on their way to finality, and half of one more.
-    /// With less, blocks would run out of calls.
-    fn count_min_blocks(&self) -> f64 {
-        let transit_count = (self.get_first_slot() - self.final_slot)
-            .saturating_sub(self.lag_slots)
-            + self.path_slots;
-        (transit_count as f64).min(HORIZON_BLOCKS) + 0.5
+    fn compute_sender_limit(&self, window: &Window) -> u64 {
+        let block_count = SENDER_WINDOW_BLOCKS + self.count_transit_blocks();
+        let shared_count = SHARED_WINDOW_BLOCKS * self.pool.count_per_block.max(MIN_BLOCK_COUNT);
+        let min_limit = (shared_count / self.senders.len().max(1) as u64)
+            .clamp(MIN_SENDER_WINDOWS.0, MIN_SENDER_WINDOWS.1);
+        min_limit.max(window.count_per_block.saturating_mul(block_count))
     }
 
-    /// Returns whether [`Self::check_admission`] passes any call.
-    pub fn has_room_for_all(&self) -> bool {
-        let pool = &self.queues.pool;
-        pool.is_shrinking() || pool.count_drain_blocks(0.0) <= self.count_min_blocks()
+    /// Returns the pool's window for a sender with `usage_count` recent admissions.
+    fn compute_pool_limit(&self, usage_count: u64) -> u64 {
+        let range = MAX_POOL_WINDOW_BLOCKS - MIN_POOL_WINDOW_BLOCKS;
+        let block_count = self.count_transit_blocks() as f64
+            + MIN_POOL_WINDOW_BLOCKS
+            + range / (usage_count as f64 + 1.0).powi(2);
+        let limit = MIN_POOL_WINDOW.max((self.pool.count_per_block as f64 * block_count) as u64);
+        limit
+            .saturating_add(self.late_count)
+            .saturating_sub(self.late_weight)
     }
 
     fn get_usage_count(&self, sender: &Name) -> u64 {
@@ -161,201 +174,162 @@ impl AdmissionControl {
             .sum()
     }
 
-    /// Checks `call`, whose sender has `sender_count` pending ones.
-    pub fn check_admission(&self, call: &Call, sender_count: u64) -> Result<(), Refusal> {
-        let (account, shared) = (
-            call.sender,
-            self.queues.shared.get(&(call.action, call.is_expensive)),
-        );
-        let usage_count = sender_count.max(self.get_usage_count(&account));
-        // A lasting overload shortens the horizon of busy senders, so that light ones find a short queue.
-        let refusal_level = f64::from(shared.map_or(0, |shared| shared.refusal_level));
-        let lightness = (usage_count as f64 + 1.0).powi(-2);
-        let penalty = refusal_level / f64::from(PENALTY_BLOCKS) * (1.0 - lightness);
-        let min_blocks = self.count_min_blocks();
-        let has_room = |queue: &Queue, extra_cost| {
-            let free_blocks = queue.count_free_blocks().min(call.lifetime_slots.into());
-            let extra_blocks =
-                ((free_blocks - min_blocks) * (1.0 - penalty)).max(lightness * LIGHT_BLOCKS);
-            queue.count_drain_blocks(extra_cost) <= min_blocks + extra_blocks
-        };
-        let surcharge = OWN_WORK_SURCHARGE * sender_count as f64 * self.costs.estimate_cost(call);
-        if self.has_room_for_all() || has_room(&self.queues.pool, surcharge) {
-            return Ok(());
-        }
-        let has_own_room = match (self.queues.senders.get(&account), shared) {
-            (Some(queue), _) => sender_count < MIN_SENDER_COUNT || has_room(queue, 0.0),
-            (None, Some(shared)) => {
-                has_room(&shared.queue, surcharge) || !has_room(&shared.queue, 0.0)
-            }
-            (None, None) => true,
-        };
-        let full_queue = shared.filter(|shared| {
-            let has_reserve =
-                usage_count == 0 && shared.light_cost < RESERVE_SHARE * shared.queue.get_rate();
-            !has_reserve && !has_room(&shared.queue, 0.0)
-        });
-        let refusal = match full_queue {
-            _ if !has_own_room => Refusal::PendingLimit { account },
-            Some(_) => Refusal::MempoolFull {},
-            None => return Ok(()),
-        };
-        full_queue
-            .iter()
-            .for_each(|shared| shared.has_refused.store(true, Ordering::Relaxed));
-        self.has_refused.store(true, Ordering::Relaxed);
-        Err(refusal)
-    }
-
-    /// Adds `call` to its queues, whether or not it was checked.
-    pub fn record_arrival(&mut self, call: &Call) {
-        let is_contended = self.overload.refusal_memory > 0
-            || self.queues.are_senders_competing
-            || !self.has_room_for_all();
-        let usage_count = self.get_usage_count(&call.sender);
-        let (cost, queues) = (self.costs.estimate_cost(call), &mut self.queues);
-        self.overload.arrival_count += 1;
-        queues.pool.add_cost(cost);
-        if let Some(queue) = queues.senders.get_mut(&call.sender) {
-            queue.add_cost(cost);
-            if !queues.are_senders_competing {
-                return;
-            }
-        }
-        let shared = queues
-            .shared
-            .entry((call.action, call.is_expensive))
-            .or_default();
-        shared.queue.add_cost(cost);
-        if is_contended {
-            shared.light_cost += cost * f64::from(usage_count == 0);
-            *self.usage_counts[0].entry(call.sender).or_default() += 1;
+    /// Returns how many of `pool_count` pending transactions must leave before one of `sender` may enter.
+    fn count_pool_excess(&self, sender: &Name, pool_count: u64) -> u64 {
+        match self.pool.remaining_blocks {
+            0 => 0,
+            _ => (pool_count + 1)
+                .saturating_sub(self.compute_pool_limit(self.get_usage_count(sender))),
         }
     }
 
-    /// Returns when the pool, or else the queue of `sender`, is expected to have room.
-    pub fn compute_retry_delay(&self, sender: &Name) -> Duration {
-        let queues = self
-            .queues
+    /// The same for the `sender_count` transactions of `sender`.
+    fn count_sender_excess(&self, sender: &Name, sender_count: u64) -> u64 {
+        (self.senders.get(sender)).map_or(0, |window| {
+            (sender_count + 1).saturating_sub(self.compute_sender_limit(window))
+        })
+    }
+
+    /// Returns whether [`Self::check_admission`] can fail.
+    pub fn has_windows(&self) -> bool {
+        !self.senders.is_empty() || self.pool.remaining_blocks > 0
+    }
+
+    /// Checks a transaction of `sender`, who has `sender_count` of `pool_count` pending ones.
+    pub fn check_admission(
+        &self,
+        sender: &Name,
+        sender_count: u64,
+        pool_count: u64,
+    ) -> Result<(), Refusal> {
+        if self.count_sender_excess(sender, sender_count) > 0 {
+            return Err(Refusal::PendingLimit { account: *sender });
+        }
+        // Senders with nothing pending keep a part of a full window, so that no group can close it.
+        let may_use_reserve =
+            self.reserve_count > 0 && sender_count == 0 && self.get_usage_count(sender) == 0;
+        match self.count_pool_excess(sender, pool_count) == 0 || may_use_reserve {
+            true => Ok(()),
+            false => Err(Refusal::MempoolFull {}),
+        }
+    }
+
+    /// Records an admission that has passed [`Self::check_admission`] with these counts. A window
+    /// lasts while it is filled.
+    pub fn record_admission(&mut self, sender: Name, sender_count: u64, pool_count: u64) {
+        if self.count_sender_excess(&sender, sender_count + 1) > 0 {
+            (self.senders.entry(sender).or_default()).remaining_blocks = WINDOW_LIFETIME_BLOCKS;
+        }
+        if self.pool.remaining_blocks == 0 {
+            return;
+        }
+        if pool_count + 1 >= self.compute_pool_limit(u64::MAX) {
+            self.pool.remaining_blocks = WINDOW_LIFETIME_BLOCKS;
+        }
+        if self.count_pool_excess(&sender, pool_count) > 0 {
+            self.reserve_count = self.reserve_count.saturating_sub(1);
+        }
+        *self.usage_counts[0].entry(sender).or_default() += 1;
+    }
+
+    /// Returns when blocks will have made room for a transaction of `sender`.
+    pub fn compute_retry_delay(
+        &self,
+        sender: &Name,
+        sender_count: u64,
+        pool_count: u64,
+    ) -> Duration {
+        let sender_rate = self
             .senders
             .get(sender)
-            .into_iter()
-            .chain([&self.queues.pool]);
-        let block_count = queues
-            .map(|queue| {
-                queue.count_drain_blocks(0.0)
-                    - queue.count_free_blocks().max(self.count_min_blocks())
-            })
-            .fold(f64::INFINITY, f64::min);
-        SLOT.mul_f64(
-            block_count
-                .ceil()
-                .clamp(1.0, MAX_RETRY_DELAY.div_duration_f64(SLOT)),
-        )
+            .map_or(0, |window| window.count_per_block);
+        let block_count = (self
+            .count_sender_excess(sender, sender_count)
+            .div_ceil(sender_rate.max(1)))
+        .max(
+            self.count_pool_excess(sender, pool_count)
+                .div_ceil(self.pool.count_per_block.max(1)),
+        );
+        (SLOT.saturating_mul(block_count.try_into().unwrap_or(u32::MAX)))
+            .clamp(SLOT, MAX_RETRY_DELAY)
     }
 
-    /// Moves to the final block of `slot`, which has included `included_count` of the pool's calls.
-    pub fn record_block(&mut self, slot: u64, block_costs: ActionCosts, included_count: u64) {
+    /// Moves to the final block of `slot`, before which `pool_count` transactions were pending.
+    /// `oldest_slot` is the first slot of the oldest.
+    pub fn advance_slot(&mut self, slot: u64, pool_count: u64, oldest_slot: Option<u64>) {
+        let is_in_use = !self.has_windows() && 4.0 * pool_count as f64 >= self.pause_count;
+        self.pause_count *= PAUSE_DECAYS[usize::from(!is_in_use)];
+        let wait_slots = slot.saturating_sub(oldest_slot.unwrap_or(slot));
+        let missed_count = wait_slots.min(slot.saturating_sub(self.final_slot + 1));
+        let count_per_slot =
+            (self.pool.count_per_block as f64).max(pool_count as f64 / (wait_slots + 1) as f64);
+        self.pause_count += BLOCKS_PER_MISSED_SLOT * missed_count as f64 * count_per_slot;
         if slot / USAGE_PERIOD_SLOTS != self.final_slot / USAGE_PERIOD_SLOTS {
             self.usage_counts[1] = std::mem::take(&mut self.usage_counts[0]);
         }
-        let slot_count = slot.saturating_sub(std::mem::replace(&mut self.final_slot, slot));
-        let previous_lag_slots = self.lag_slots;
-        self.lag_slots =
-            (self.clock_slot).saturating_sub(slot + OVERDUE_SLOT_COUNT + self.path_slots);
-        // The block that a pause has interrupted keeps its slot.
-        let pause_slots = self.lag_slots.saturating_sub(previous_lag_slots + 1);
-        let slot_count = slot_count + 2 * pause_slots;
-        let has_refused = std::mem::take(self.has_refused.get_mut());
-        (self.overload).record_block(slot_count, included_count, has_refused);
-        self.costs.add_block(block_costs);
+        self.final_slot = slot;
     }
 
-    /// Returns the queues after that block, which has taken `included` and left `pending`.
-    pub fn measure_queues<'a>(
-        &self,
-        included: impl Iterator<Item = &'a Call>,
-        pending: impl Iterator<Item = &'a Call> + Clone,
-        get_sender_count: impl Fn(&Name) -> u64,
-    ) -> Queues {
-        let mut pool = Sample::default();
-        pool.is_saturated |= self.overload.refusal_memory > 0;
-        let mut shared = HashMap::<SharedKey, Sample>::default();
-        let mut senders = HashMap::<Name, Sample>::default();
-        for call in pending.clone() {
-            if self.classify_wait(call) > Wait::InTransit
-                && !senders.contains_key(&call.sender)
-                && get_sender_count(&call.sender) >= MIN_SENDER_COUNT
-            {
-                senders.insert(call.sender, Sample::default());
-            }
-        }
-        let are_competing = senders.len() >= MIN_COMPETING_SENDER_COUNT
-            || self.queues.are_senders_competing
-                && self
-                    .queues
-                    .shared
-                    .values()
-                    .any(|shared| shared.refusal_level > 0);
-        let calls = (included.map(|call| (call, true))).chain(pending.map(|call| (call, false)));
-        for (call, is_included) in calls {
-            let own = senders.get_mut(&call.sender);
-            let shared = (own.is_none() || are_competing)
-                .then(|| shared.entry((call.action, call.is_expensive)).or_default());
-            let (wait, cost) = (self.classify_wait(call), self.costs.estimate_cost(call));
-            let age_blocks = self.overload.total_blocks - call.overload_blocks;
-            for sample in [Some(&mut pool), own, shared].into_iter().flatten() {
-                match is_included {
-                    true => sample.record_taken(wait, cost, self.lag_slots > 0),
-                    false => sample.record_left(wait, cost, age_blocks),
-                }
-            }
-        }
-        let (previous, weight) = (&self.queues, self.overload.last_weight);
-        let senders = senders.into_iter().map(|(sender, sample)| {
-            let queue = previous.senders.get(&sender).copied().unwrap_or_default();
-            (sender, queue.apply_sample(&sample, weight).saturate())
-        });
-        let idle = SharedQueue::default();
-        let shared = shared.into_iter().map(|(key, mut sample)| {
-            let previous = previous.shared.get(&key).unwrap_or(&idle);
-            let refusal_level = match previous.has_refused.load(Ordering::Relaxed) {
-                true => PENALTY_BLOCKS.min(previous.refusal_level + 1),
-                false => previous.refusal_level.saturating_sub(1),
+    /// Takes the same two values after that block. [`Self::update_windows`] must follow.
+    pub fn record_pool(&mut self, pool_count: u64, oldest_slot: Option<u64>) {
+        self.spare_block_count =
+            match oldest_slot.is_some_and(|slot| slot + self.path_slots < self.final_slot) {
+                true => 0,
+                false => self.spare_block_count + 1,
             };
-            let refusal_memory = update_memory(
-                previous.refusal_memory,
-                previous.has_refused.load(Ordering::Relaxed),
+        if self.spare_block_count >= SPARE_BLOCK_COUNT {
+            self.senders.clear();
+        }
+        let previous_count = std::mem::replace(&mut self.pool_count, pool_count);
+        self.is_shrinking = pool_count < previous_count && !self.has_windows();
+    }
+
+    /// Takes what the last final block included, and the sender of each late transaction that it left.
+    pub fn update_windows(&mut self, inclusions: &[Inclusion], late_senders: &[Name]) {
+        // For each sender with a window: whether it is late, and its included transactions.
+        let mut records: HashMap<Name, (bool, u64)> =
+            HashMap::from_iter(late_senders.iter().map(|sender| (*sender, (true, 0))));
+        let late_sender_count = records.len();
+        for sender in self.senders.keys() {
+            records.entry(*sender).or_default();
+        }
+        for inclusion in inclusions {
+            // Counting overdue ones would let a backlog sustain its own window.
+            if let Some((_, included_count)) = records.get_mut(&inclusion.sender) {
+                *included_count += u64::from(!self.is_overdue(inclusion.first_slot));
+            }
+        }
+        for (sender, (is_late, included_count)) in records {
+            (self.senders.entry(sender).or_default()).record_block(included_count, is_late);
+        }
+        self.senders.retain(|_, window| window.remaining_blocks > 0);
+
+        let late_inclusions = inclusions.iter().filter(|inclusion| {
+            inclusion.cpu_us < MAX_CHEAP_CPU_US && self.is_late(inclusion.first_slot)
+        });
+        let late_included_count = late_inclusions.count();
+        // What blocks do not drain, such as a group's slow calls, is no reason to refuse others.
+        // The rest counts more the smaller its share of a block is.
+        let draining_count = DRAIN_BLOCK_COUNT * late_included_count;
+        let factor = (inclusions.len() as f64 / late_included_count as f64).min(MAX_LATE_FACTOR);
+        self.late_count = late_senders.len() as u64;
+        self.late_weight = (late_senders.len().min(draining_count) as f64 * factor) as u64;
+        let is_overloaded =
+            late_sender_count >= MIN_LATE_SENDER_COUNT && draining_count >= inclusions.len().max(1);
+        self.pool
+            .record_block(inclusions.len() as u64, is_overloaded);
+        self.reserve_count = (MIN_POOL_WINDOW / 4).max(self.pool.count_per_block / 4);
+        if self.has_windows() {
+            let pool_limit = (self.pool.remaining_blocks > 0).then(|| self.compute_pool_limit(0));
+            tracing::debug!(
+                included_count = inclusions.len(),
+                late_included_count,
+                self.pool_count,
+                self.late_count,
+                sender_window_count = self.senders.len(),
+                ?pool_limit,
+                "limited the admissions"
             );
-            sample.is_saturated |= refusal_memory > 0;
-            let queue = SharedQueue {
-                queue: previous
-                    .queue
-                    .apply_sample(&sample.exclude_held_calls(), weight),
-                refusal_level,
-                refusal_memory,
-                ..SharedQueue::default()
-            };
-            (key, queue)
-        });
-        Queues {
-            pool: previous.pool.apply_sample(&pool, weight),
-            senders: senders.collect(),
-            shared: shared.collect(),
-            are_senders_competing: are_competing,
         }
-    }
-
-    /// Takes the result of [`Self::measure_queues`], and returns the previous queues.
-    pub fn replace_queues(&mut self, queues: Queues) -> Queues {
-        tracing::debug!(
-            slot = self.final_slot,
-            min_blocks = self.count_min_blocks(),
-            overload_weight = self.overload.last_weight,
-            sender_queue_count = queues.senders.len(),
-            pool = ?queues.pool,
-            "measured the queues"
-        );
-        std::mem::replace(&mut self.queues, queues)
     }
 }

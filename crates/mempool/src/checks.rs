@@ -161,6 +161,9 @@ impl Mempool {
                     return Ok(limits);
                 }
                 check_room(&pool, transaction, origin, limits)?;
+                if origin != Origin::Relay {
+                    pool.record_client_admission(transaction.sender);
+                }
                 pool.insert_entry(transaction, limits);
                 inserted_count += 1;
                 Ok(limits)
@@ -221,7 +224,7 @@ fn check_not_pending(pool: &Pool, transaction: &SignedTransaction) -> (Check, St
 }
 
 /// Checks that there is room for `transaction`, whose id has no entry. A follower has applied its
-/// own admission control, and its client is waiting for a receipt.
+/// own windows, and its client is waiting for a receipt.
 fn check_room(
     pool: &Pool,
     transaction: &SignedTransaction,
@@ -229,7 +232,7 @@ fn check_room(
     limits: StateLimits,
 ) -> Result<(), AdmissionResult> {
     if origin != Origin::Relay {
-        (pool.check_horizon(transaction)).map_err(AdmissionResult::Refused)?;
+        (pool.check_windows(transaction)).map_err(AdmissionResult::Refused)?;
     }
     (pool.check_limits(transaction, limits)).map_err(AdmissionResult::Refused)
 }

@@ -10,7 +10,6 @@ use meterchain_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::Lane;
-use crate::admission_control::Call;
 use crate::pending_bills::{Allowances, PendingBills, SenderTotals};
 
 /// The pool is nearly full when less than this fraction of it is free.
@@ -79,12 +78,14 @@ impl MempoolStatus {
 /// A transaction with copies of the fields that selection reads, so that a scan follows no pointers.
 pub(crate) struct Entry {
     pub id: TransactionId,
-    pub call: Call,
+    pub sender: Name,
     pub byte_count: usize,
     /// The estimate at admission.
     pub light_cost_ns: u64,
     /// The end of its session, or `u64::MAX` for full keys.
     pub last_valid_slot: u64,
+    /// The first slot whose block could hold it, by this node's clock.
+    pub first_slot: u64,
     pub transaction: SignedTransaction,
 }
 
@@ -284,13 +285,6 @@ impl Entries {
         {
             entry.last_valid_slot = slot;
         }
-    }
-
-    /// Returns the calls that admission control covers. Throttled senders have a budget instead.
-    pub fn iter_calls(&self) -> impl Iterator<Item = &Call> + Clone {
-        let entries =
-            (self.get_lane(Lane::Light).values()).chain(self.get_lane(Lane::Heavy).values());
-        entries.map(|entry| &entry.call)
     }
 
     /// Returns all entries with their lanes.

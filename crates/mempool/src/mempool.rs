@@ -12,7 +12,7 @@ use meterchain_types::{Block, Name, SignedTransaction, TransactionId, get_slot};
 use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 
-use crate::admission_control::{ActionCosts, Queues};
+use crate::admission_control::Inclusion;
 use crate::checks::read_sponsored_us;
 use crate::deployments::DeploymentChecker;
 use crate::entries::Entry;
@@ -56,7 +56,6 @@ impl Mempool {
         let entries = block.entries.iter();
         let ids: Vec<_> = entries.map(|entry| entry.transaction.id()).collect();
         let changed_accounts = list_changed_accounts(block);
-        let block_costs = ActionCosts::measure(&block.entries, &state.epoch.parameters);
         let finalization = self.finalization.write();
         let mut pool = self.pool.write();
         let height_step = block
@@ -67,7 +66,7 @@ impl Mempool {
             return;
         }
         // The state is replaced first, so it refuses every id that leaves the pool below.
-        let previous_state = std::mem::replace(&mut pool.final_state, state.clone());
+        let previous_state = pool.replace_state(state.clone());
         self.final_height
             .store(state.header.height, Ordering::Release);
         drop(pool);
@@ -77,45 +76,31 @@ impl Mempool {
         });
         self.remove_entries(&outlived_ids, false);
         let included_entries = self.remove_entries(&ids, true);
+        let inclusions = Vec::from_iter(included_entries.iter().map(|(index, entry)| Inclusion {
+            sender: entry.sender,
+            first_slot: entry.first_slot,
+            cpu_us: block.entries[*index].receipt.cpu_us,
+        }));
+        self.pool.write().update_windows(&inclusions);
         let is_known_change = height_step == 1
             && previous_state.epoch.epoch == state.epoch.epoch
             && previous_state.header.incarnation == state.header.incarnation;
         self.remove_invalid_entries(state, is_known_change.then_some(changed_accounts));
-        let previous_queues = self.update_queues(block.header.slot, block_costs, &included_entries);
         drop(finalization);
         self.update_lanes();
         // Freeing a state can take milliseconds, so it is done last and without the lock.
-        drop((previous_state, included_entries, previous_queues));
+        drop((previous_state, included_entries));
     }
 
-    /// Tells admission control what the block of `slot` has taken and left. Returns the previous queues.
-    fn update_queues(
-        &self,
-        slot: u64,
-        block_costs: ActionCosts,
-        included: &[(Lane, Entry)],
-    ) -> Queues {
-        let included = included.iter().filter(|(lane, _)| *lane != Lane::Uncharged);
-        let included = included.map(|(_, entry)| &entry.call);
-        let included_count = included.clone().count() as u64;
-        (self.pool.write().control).record_block(slot, block_costs, included_count);
-        let pool = self.pool.read();
-        let queues = (pool.control).measure_queues(included, pool.entries.iter_calls(), |sender| {
-            pool.entries.get_sender_count(sender)
-        });
-        drop(pool);
-        self.pool.write().control.replace_queues(queues)
-    }
-
-    /// Returns the removed entries with their lanes, so that they are freed without the lock.
-    fn remove_entries(&self, ids: &[TransactionId], is_included: bool) -> Vec<(Lane, Entry)> {
+    /// Returns the removed entries with their indexes in `ids`, so that they are freed without the lock.
+    fn remove_entries(&self, ids: &[TransactionId], is_included: bool) -> Vec<(usize, Entry)> {
         let mut entries = Vec::new();
-        for ids in ids.chunks(REMOVALS_PER_LOCK) {
+        for (chunk_index, ids) in ids.chunks(REMOVALS_PER_LOCK).enumerate() {
             let mut pool = self.pool.write();
-            for id in ids {
+            for (index, id) in (chunk_index * REMOVALS_PER_LOCK..).zip(ids) {
                 if let Some((lane, entry)) = pool.entries.remove(id) {
                     pool.included_counts[lane as usize] += u64::from(is_included);
-                    entries.push((lane, entry));
+                    entries.push((index, entry));
                 }
             }
             RwLockWriteGuard::unlock_fair(pool);
@@ -312,6 +297,8 @@ impl Mempool {
 
     /// Returns when the pool is expected to have room for another transaction of `sender`.
     pub fn compute_retry_delay(&self, sender: &Name) -> Duration {
-        self.pool.read().control.compute_retry_delay(sender)
+        let pool = self.pool.read();
+        let sender_count = pool.entries.get_sender_count(sender);
+        (pool.control).compute_retry_delay(sender, sender_count, pool.get_pending_count())
     }
 }

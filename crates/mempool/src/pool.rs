@@ -1,11 +1,11 @@
 //! What the mempool's lock protects: the entries, and the final state that they were checked against.
 
 use meterchain_chain::ChainState;
-use meterchain_leader::cost::{CostLedger, Costs, Lane};
-use meterchain_types::{Refusal, SignedTransaction};
+use meterchain_leader::cost::{CostLedger, Lane};
+use meterchain_types::{Name, Refusal, SignedTransaction};
 
 use crate::MempoolConfig;
-use crate::admission_control::{AdmissionControl, Call};
+use crate::admission_control::{AdmissionControl, Inclusion};
 use crate::entries::{Entries, Entry};
 use crate::pending_bills::Allowances;
 
@@ -41,27 +41,24 @@ impl Pool {
         }
     }
 
-    fn describe_call(&self, transaction: &SignedTransaction, lane: Lane, costs: &Costs) -> Call {
-        let is_expensive = lane != Lane::Light || costs.get_sender_used_ns(&transaction.sender) > 0;
-        (self.control).describe_call(
-            transaction,
-            &self.final_state.epoch.parameters,
-            is_expensive,
-        )
+    pub fn get_pending_count(&self) -> u64 {
+        self.entries.get_totals().pending_count as u64
     }
 
     /// Checks that blocks would soon take a client's `transaction`, whose id has no entry.
-    pub fn check_horizon(&self, transaction: &SignedTransaction) -> Result<(), Refusal> {
-        if self.control.has_room_for_all() {
+    pub fn check_windows(&self, transaction: &SignedTransaction) -> Result<(), Refusal> {
+        if !self.control.has_windows() {
             return Ok(());
         }
-        let costs = self.ledger.read_costs();
-        match costs.select_lane(transaction) {
-            Lane::Uncharged => Ok(()),
-            lane => self.control.check_admission(
-                &self.describe_call(transaction, lane, &costs),
-                self.entries.get_sender_count(&transaction.sender),
-            ),
+        let sender_count = self.entries.get_sender_count(&transaction.sender);
+        (self.control).check_admission(&transaction.sender, sender_count, self.get_pending_count())
+    }
+
+    /// Counts a transaction of `sender` that has passed [`Self::check_windows`] and has no entry yet.
+    pub fn record_client_admission(&mut self, sender: Name) {
+        if self.control.has_windows() {
+            let sender_count = self.entries.get_sender_count(&sender);
+            (self.control).record_admission(sender, sender_count, self.get_pending_count());
         }
     }
 
@@ -91,17 +88,42 @@ impl Pool {
         let lane = costs.select_lane(transaction);
         let entry = Entry {
             id: transaction.id(),
-            call: self.describe_call(transaction, lane, &costs),
+            sender: transaction.sender,
             byte_count: transaction.as_bytes().len(),
             light_cost_ns: costs.estimate_cost(transaction, Lane::Light).cost_ns,
             last_valid_slot: limits.last_valid_slot,
+            first_slot: self.control.get_first_slot(),
             transaction: transaction.clone(),
         };
         drop(costs);
-        match lane {
-            Lane::Uncharged => self.ledger.record_admission(transaction),
-            _ => self.control.record_arrival(&entry.call),
+        if lane == Lane::Uncharged {
+            self.ledger.record_admission(transaction);
         }
         self.entries.insert(entry, lane, limits.sponsored_us);
+    }
+
+    fn find_oldest_slot(&self) -> Option<u64> {
+        let oldest_entry = self.entries.get_lane(Lane::Light).values().next();
+        oldest_entry.map(|entry| entry.first_slot)
+    }
+
+    /// Replaces the final state, and returns the previous one.
+    pub fn replace_state(&mut self, state: ChainState) -> ChainState {
+        (self.control).advance_slot(
+            state.header.slot,
+            self.get_pending_count(),
+            self.find_oldest_slot(),
+        );
+        std::mem::replace(&mut self.final_state, state)
+    }
+
+    /// Takes the entries that the final block has removed.
+    pub fn update_windows(&mut self, inclusions: &[Inclusion]) {
+        self.control
+            .record_pool(self.get_pending_count(), self.find_oldest_slot());
+        let entries = self.entries.get_lane(Lane::Light).values();
+        let late_entries = entries.take_while(|entry| self.control.is_late(entry.first_slot));
+        let late_senders = Vec::from_iter(late_entries.map(|entry| entry.sender));
+        self.control.update_windows(inclusions, &late_senders);
     }
 }

@@ -41,7 +41,7 @@ pub(crate) fn list_affected_entries(
         (changed_accounts.as_ref()).is_none_or(|accounts| accounts.contains(sender))
     };
     let affected = (entries.iter()).filter(|(_, entry)| {
-        entry.last_valid_slot <= state.header.slot || is_changed(&entry.call.sender)
+        entry.last_valid_slot <= state.header.slot || is_changed(&entry.sender)
     });
     let has_changes = (changed_accounts.as_ref()).is_none_or(|accounts| !accounts.is_empty());
     let invalidated = (entries.iter_invalidated().take_while(|_| has_changes))

@@ -135,7 +135,7 @@ impl Cursor {
     fn push_entry(&mut self, sequence: u64, entry: &Entry, pool: &Pool, costs: &Costs) {
         let estimate = match self.lane {
             Lane::Light => Estimate {
-                initial_ns: costs.get_sender_used_ns(&entry.call.sender),
+                initial_ns: costs.get_sender_used_ns(&entry.sender),
                 cost_ns: entry.light_cost_ns,
             },
             lane => costs.estimate_cost(&entry.transaction, lane),
@@ -147,10 +147,9 @@ impl Cursor {
             is_expensive,
             is_overdue: self.is_overdue(pool, entry),
         };
-        self.queue
-            .push(entry.call.sender, estimate, sequence, position);
+        self.queue.push(entry.sender, estimate, sequence, position);
         if is_expensive {
-            (self.expensive_queue).push(entry.call.sender, estimate, sequence, position);
+            (self.expensive_queue).push(entry.sender, estimate, sequence, position);
         }
         if position.is_overdue {
             self.overdue_queue.push_back(position);
@@ -197,7 +196,7 @@ impl Cursor {
     }
 
     fn is_overdue(&self, pool: &Pool, entry: &Entry) -> bool {
-        self.lane == Lane::Light && pool.control.is_overdue(&entry.call)
+        self.lane == Lane::Light && pool.control.is_overdue(entry.first_slot)
     }
 
     /// Returns all remaining entries, if their order does not matter.

@@ -1,4 +1,4 @@
-//! Runs admission control against a model of a chain that takes a fixed number of transactions per block.
+//! Runs the windows against a model of a chain that takes a fixed number of transactions per block.
 
 use std::ops::Range;
 
@@ -25,18 +25,14 @@ struct Model {
     rng: ChaCha8Rng,
     slot: u64,
     records: Vec<Record>,
-    /// Each call with its index in `records`, oldest first.
-    pending: Vec<(Call, usize)>,
+    /// The sender and the index in `records`, oldest first.
+    pending: Vec<(Name, usize)>,
     sender_counts: HashMap<Name, u64>,
     /// A block takes only `slow_count` transactions of these senders.
     slow_indexes: Range<u32>,
     slow_count: usize,
     /// Whether blocks take the newest of equal transactions, as when their budget is released gradually.
     prefers_newest: bool,
-    /// The calls that the next blocks take from this pool.
-    block_count: usize,
-    /// The estimate of a call's cost, as a multiple of its real share of a block.
-    cost_ratio: f64,
 }
 
 fn sample_zipf(rng: &mut ChaCha8Rng) -> u32 {
@@ -59,8 +55,6 @@ impl Model {
             slow_indexes: 0..0,
             slow_count: 0,
             prefers_newest: false,
-            block_count: BLOCK_CAPACITY,
-            cost_ratio: 0.5,
         }
     }
 
@@ -82,21 +76,18 @@ impl Model {
         self.control.set_clock_slot(self.slot);
         for _ in 0..BLOCK_CAPACITY * load_percent / 100 {
             let sender_index = sample(&mut self.rng);
-            let call = Call {
-                sender: format!("player{sender_index}").parse().unwrap(),
-                action: 0,
-                is_expensive: self.slow_indexes.contains(&sender_index),
-                lifetime_slots: 120,
-                assumed_cost: (self.cost_ratio / BLOCK_CAPACITY as f64) as f32,
-                byte_cost: 0.0,
-                first_slot: self.slot,
-                overload_blocks: self.control.overload.total_blocks,
-            };
-            let sender_count = self.sender_counts.entry(call.sender).or_default();
-            if self.control.check_admission(&call, *sender_count).is_ok() {
-                self.control.record_arrival(&call);
+            let sender: Name = format!("player{sender_index}").parse().unwrap();
+            let pool_count = self.pending.len() as u64;
+            let sender_count = self.sender_counts.entry(sender).or_default();
+            if self
+                .control
+                .check_admission(&sender, *sender_count, pool_count)
+                .is_ok()
+            {
+                self.control
+                    .record_admission(sender, *sender_count, pool_count);
                 *sender_count += 1;
-                self.pending.push((call, self.records.len()));
+                self.pending.push((sender, self.records.len()));
             }
             self.records.push(Record {
                 sender_index,
@@ -110,10 +101,11 @@ impl Model {
     fn finalize_block(&mut self) {
         let mut ranks = HashMap::<Name, usize>::default();
         let (mut order, mut slow_count) = (Vec::new(), 0);
-        for (call, index) in &self.pending {
-            let (record, rank) = (&self.records[*index], ranks.entry(call.sender).or_default());
+        for (sender, index) in &self.pending {
+            let (record, rank) = (&self.records[*index], ranks.entry(*sender).or_default());
             *rank += 1;
-            let is_first = order.len() < self.block_count / 3 && self.control.is_overdue(call);
+            let is_first =
+                order.len() < BLOCK_CAPACITY / 3 && self.control.is_overdue(record.first_slot);
             let is_slow = self.slow_indexes.contains(&record.sender_index);
             slow_count += usize::from(is_slow);
             if !is_slow || slow_count <= self.slow_count {
@@ -123,24 +115,45 @@ impl Model {
             }
         }
         order.sort_unstable();
-        for (.., index) in order.into_iter().take(self.block_count) {
+        for (.., index) in order.into_iter().take(BLOCK_CAPACITY) {
             self.records[index].included_slot = Some(self.slot);
         }
-        let included = Vec::from_iter((self.pending).extract_if(.., |(_, index)| {
-            self.records[*index].included_slot.is_some()
-        }));
-        let mut costs = ActionCosts::default();
-        for (call, _) in &included {
-            *self.sender_counts.get_mut(&call.sender).unwrap() -= 1;
-            costs.record_call(call.action, self.cost_ratio / BLOCK_CAPACITY as f64);
-        }
-        (self.control).record_block(self.slot, costs, included.len() as u64);
-        let queues = self.control.measure_queues(
-            included.iter().map(|(call, _)| call),
-            self.pending.iter().map(|(call, _)| call),
-            |sender| self.sender_counts[sender],
+        (self.control).advance_slot(
+            self.slot,
+            self.pending.len() as u64,
+            self.find_oldest_slot(),
         );
-        self.control.replace_queues(queues);
+        let included = (self.pending).extract_if(.., |(_, index)| {
+            self.records[*index].included_slot.is_some()
+        });
+        let inclusions = Vec::from_iter(included.map(|(sender, index)| {
+            *self.sender_counts.get_mut(&sender).unwrap() -= 1;
+            let Record {
+                sender_index,
+                first_slot,
+                ..
+            } = self.records[index];
+            let cpu_us = if self.slow_indexes.contains(&sender_index) {
+                2_000
+            } else {
+                50
+            };
+            Inclusion {
+                sender,
+                first_slot,
+                cpu_us,
+            }
+        }));
+        self.control
+            .record_pool(self.pending.len() as u64, self.find_oldest_slot());
+        let late = (self.pending.iter())
+            .filter(|(_, index)| self.control.is_late(self.records[*index].first_slot));
+        let late_senders = Vec::from_iter(late.map(|(sender, _)| *sender));
+        (self.control).update_windows(&inclusions, &late_senders);
+    }
+
+    fn find_oldest_slot(&self) -> Option<u64> {
+        (self.pending.first()).map(|(_, index)| self.records[*index].first_slot)
     }
 
     /// Returns the number of refusals, and the most slots that an admitted transaction has waited,
@@ -175,7 +188,7 @@ fn run_overload(sample: fn(&mut ChaCha8Rng) -> u32, prefers_newest: bool) -> Mod
     for (slot_count, load_percent) in [(10, 60), (60, 200), (30, 60)] {
         model.run_slots(slot_count, load_percent, sample);
     }
-    assert!(model.pending.is_empty());
+    assert!(model.pending.is_empty() && !model.control.has_windows());
     model
 }
 
@@ -277,7 +290,7 @@ fn backlog_that_no_block_takes_limits_only_its_own_sender() {
     model.run_slots(1, 90, |_| 1);
     model.run_slots(5, 90, sample_zipf);
     assert_eq!(model.summarize_records(0..u64::MAX, 1..u32::MAX), (0, 0));
-    assert!(model.pending.len() <= 2 * 5 * BLOCK_CAPACITY);
+    assert_eq!(model.pending.len(), 3 * 5 * BLOCK_CAPACITY);
 }
 
 #[test]
@@ -292,9 +305,9 @@ fn backlog_of_a_group_of_slow_senders_limits_nobody_else() {
     );
 }
 
-/// Blocks take 25 of their calls, so 8 pending calls of each would be 32 blocks.
+/// Blocks take 25 of their calls, so a window of 8 for each would be 32 blocks.
 #[test]
-fn many_senders_of_slow_calls_wait_for_at_most_8_blocks() {
+fn many_senders_of_slow_calls_get_the_smallest_windows() {
     let mut model = Model::new();
     (model.slow_indexes, model.slow_count) = (0..100, 25);
     model.run_slots(80, 10, |rng| sample_uniform(rng) % 100);
@@ -306,69 +319,20 @@ fn many_senders_of_slow_calls_wait_for_at_most_8_blocks() {
     );
 }
 
-/// A pause, or blocks of a fraction of their size, for 2 to 5 s.
-#[test]
-fn hiccup_below_the_capacity_is_no_overload() {
-    for (slot_count, size_percent) in [(4, 0), (6, 0), (4, 20), (6, 20), (6, 40), (10, 50)] {
-        for prefers_newest in [false, true] {
-            let mut model = Model {
-                prefers_newest,
-                ..Model::new()
-            };
-            model.run_slots(10, 60, sample_zipf);
-            model.block_count = BLOCK_CAPACITY * size_percent / 100;
-            match size_percent {
-                0 => (0..slot_count).for_each(|_| model.offer_slot(60, sample_zipf)),
-                _ => model.run_slots(slot_count, 60, sample_zipf),
-            }
-            model.block_count = BLOCK_CAPACITY;
-            model.run_slots(20, 60, sample_zipf);
-            let (refused_count, _) = model.summarize_records(0..u64::MAX, 0..u32::MAX);
-            assert_eq!(
-                refused_count, 0,
-                "slot_count={slot_count}, size_percent={size_percent}"
-            );
-        }
-    }
-}
-
-#[test]
-fn sudden_burst_is_admitted_up_to_the_horizon_and_learns_when_to_retry() {
-    for sample in [sample_zipf, sample_uniform] {
-        let mut model = Model {
-            cost_ratio: 1.0,
-            ..Model::new()
-        };
-        model.offer_slot(5_000, sample);
-        assert!((7 * BLOCK_CAPACITY..8 * BLOCK_CAPACITY).contains(&model.pending.len()));
-        assert_eq!(model.control.compute_retry_delay(&Name::OPERATOR), SLOT);
-    }
-}
-
 #[test]
 fn retry_delay_is_the_time_that_blocks_need_for_the_excess() {
-    let delays_ms = [0.0, 8.0, 11.5, 90.0].map(|cost| {
-        let mut control = AdmissionControl::new(0);
-        control.queues.pool.add_cost(cost);
-        control.compute_retry_delay(&Name::OPERATOR).as_millis()
+    let (mut control, sender) = (AdmissionControl::new(0), Name::OPERATOR);
+    let inclusion = Inclusion {
+        sender,
+        first_slot: 1,
+        cpu_us: 50,
+    };
+    control.advance_slot(1, 0, None);
+    control.update_windows(&[inclusion; 100], &[sender]);
+    let delays_ms = [0, 300, 650, 9_000].map(|pending_count| {
+        control
+            .compute_retry_delay(&sender, pending_count, 0)
+            .as_millis()
     });
     assert_eq!(delays_ms, [500, 500, 2_000, 5_000]);
-}
-
-/// Each block takes all calls of its slot, but this node replays only one block in two slots.
-#[test]
-fn node_whose_replay_falls_behind_stops_admitting() {
-    let mut model = Model {
-        cost_ratio: 0.01,
-        ..Model::new()
-    };
-    model.run_slots(10, 100, sample_uniform);
-    for replayed_slot in 11..31 {
-        (0..2).for_each(|_| model.offer_slot(100, sample_uniform));
-        let clock_slot = std::mem::replace(&mut model.slot, replayed_slot);
-        model.finalize_block();
-        model.slot = clock_slot;
-    }
-    let pending_count = model.pending.len();
-    assert!(pending_count <= 8 * BLOCK_CAPACITY, "{pending_count}");
 }

@@ -7,9 +7,7 @@ use meterchain_mempool::{
     Admission, AdmissionConfig, AdmissionResult, MempoolConfig, MempoolStatus, Origin,
 };
 use meterchain_platform::WorkerPool;
-use meterchain_types::{
-    ErrorCode, Name, Parameters, Refusal, SignedTransaction, Sponsorship, SystemAction,
-};
+use meterchain_types::{ErrorCode, Name, Refusal, SignedTransaction, Sponsorship, SystemAction};
 
 use crate::fixture::*;
 
@@ -227,7 +225,7 @@ fn start_admission(
 #[test]
 fn concurrent_callers_get_their_own_answers() {
     deterministic::Runner::default().start(|context| async {
-        let node = TestNode::new(MempoolConfig::default(), Parameters::DEFAULT_CAPACITY);
+        let node = TestNode::with_defaults();
         let admission = start_admission(context, &node, AdmissionConfig::default());
         join_all((1..60).map(async |count| {
             let (mut transactions, mut expected) =
@@ -247,7 +245,7 @@ fn concurrent_callers_get_their_own_answers() {
 #[test]
 fn several_threads_admit_a_backlog_in_order_and_within_the_allowance() {
     deterministic::Runner::default().start(|context| async {
-        let node = TestNode::new(MempoolConfig::default(), Parameters::DEFAULT_CAPACITY);
+        let node = TestNode::with_defaults();
         let verifier = TransactionVerifier::new(node.chain.id(), WorkerPool::new(8).unwrap());
         let (mempool, clocks) = (
             node.mempool.clone(),
@@ -279,7 +277,7 @@ fn several_threads_admit_a_backlog_in_order_and_within_the_allowance() {
 #[test]
 fn a_bulk_flood_is_refused_at_the_queue_limit_and_small_requests_overtake_it() {
     deterministic::Runner::default().start(|context| async {
-        let node = TestNode::new(MempoolConfig::default(), Parameters::DEFAULT_CAPACITY);
+        let node = TestNode::with_defaults();
         let mut requests: Vec<_> = (0..5).map(|_| node.sign_calls([0; 600], "play")).collect();
         let request_bytes = 600 * requests[0][0].as_bytes().len() as u32;
         node.submit_batch(&requests[4][..1]);

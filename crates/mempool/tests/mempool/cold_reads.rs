@@ -71,7 +71,7 @@ fn long_chain_of_dependent_reads_runs_in_the_heavy_lane() {
 fn one_sender_gets_about_half_of_the_disk_and_delays_no_other_cold_read() {
     let (mut node, disk) = create_node();
     let flood = Vec::from_iter((0..6_000).map(|index| sign_reads(&node, 50, index, 1)));
-    add_backlog(&node, &flood);
+    node.submit_batch(&flood);
     node.arrival_ms = 100;
     for block_index in 0..4 {
         let sign_call = |index| {

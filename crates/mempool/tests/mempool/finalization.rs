@@ -73,7 +73,7 @@ fn admission_that_races_with_finalization_leaves_no_entry() {
 fn competing_branches_with_50_000_pending_charge_each_transaction_once() {
     let mut node = TestNode::new(MempoolConfig::default(), 6_000);
     let transactions = node.sign_calls((0..50_000).map(|index| index % 10), "play");
-    add_backlog(&node, &transactions);
+    assert_eq!(node.submit_batch(&transactions), vec!["pending"; 50_000]);
     let mut pending_ids: BTreeSet<_> = transactions
         .iter()
         .map(|transaction| transaction.id())

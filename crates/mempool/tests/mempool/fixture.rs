@@ -419,13 +419,3 @@ pub fn submit_pending(node: &TestNode, transactions: &[SignedTransaction]) {
         vec!["pending"; transactions.len()]
     );
 }
-
-/// Adds `transactions` as a follower's, to which admission control does not apply.
-pub fn add_backlog(node: &TestNode, transactions: &[SignedTransaction]) {
-    let results = node.admit_from(Origin::Relay, transactions);
-    assert!(
-        results
-            .iter()
-            .all(|result| *result == AdmissionResult::Pending)
-    );
-}

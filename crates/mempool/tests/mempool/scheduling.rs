@@ -89,7 +89,7 @@ fn produce_beside_senders(
     backlog: &[SignedTransaction],
     sender_counts: &[usize],
 ) -> Vec<Block> {
-    add_backlog(node, backlog);
+    submit_pending(node, backlog);
     let produce_block = |sender_count| {
         let light = node.sign_calls((0..LIGHT_COUNT).map(|index| index % sender_count), "play");
         let (block, turn) = node.produce_block_with(&light);
@@ -216,7 +216,7 @@ fn no_group_fills_a_size_budget_before_the_seal() {
 fn one_sender_takes_at_most_half_of_a_slot() {
     for (action, count) in [("medium", 2_000), ("heavy", 200)] {
         let mut node = create_node(Rules::LATEST);
-        add_backlog(&node, &node.sign_unlimited(vec![50; count], action));
+        submit_pending(&node, &node.sign_unlimited(vec![50; count], action));
         let busy_ms = node.produce_block_with(&[]).1.busy_time.as_millis();
         assert!((200..250).contains(&busy_ms), "{action}: {busy_ms}");
     }
@@ -245,7 +245,7 @@ fn time_to_store_writes_counts_against_their_sender() {
 #[test]
 fn group_below_every_limit_of_one_sender_leaves_a_third_of_a_slot_idle() {
     let mut node = create_node(Rules::LATEST);
-    add_backlog(
+    submit_pending(
         &node,
         &node.sign_unlimited((0..6_000).map(|index| 40 + index % 50), "medium"),
     );

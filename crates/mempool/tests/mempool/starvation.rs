@@ -18,7 +18,7 @@ fn create_overloaded_node() -> TestNode {
                 (body.action, body.args) = ("battle".parse().unwrap(), vec![0]);
             })
         };
-        add_backlog(&node, &Vec::from_iter((0..count).map(sign_call)));
+        submit_pending(&node, &Vec::from_iter((0..count).map(sign_call)));
         node.produce_block();
     }
     node

@@ -35,7 +35,7 @@ fn rejection_that_waits_for_room_counts_once() {
     assert!(node.produce_block().entries.len() < 180);
     (0..4).for_each(|_| drop(node.produce_block()));
     let calls = node.sign_calls(0..90, "overflow");
-    add_backlog(&node, &calls);
+    submit_pending(&node, &calls);
     let light_calls = node.select_all();
     assert!(calls.iter().all(|call| light_calls.contains(call)));
 }
