@@ -11,4 +11,6 @@ so the wait still grows with the number of such senders.
 **Why it stays.** Two runs can be the same up to an admission, and differ afterwards: in one the chain takes the burst in a second, and in the
 other it does not. A limit before any evidence would refuse batches that an idle chain finalizes at once.
 
+**Attempt.** [A horizon](../../decisions/scheduling/admission-horizon.md) limited a burst by the block's budget and each action's cost, and passed the test. It was not kept for other reasons.
+
 **Test.** `known_issue_pool_accepts_no_more_than_blocks_can_hold_before_the_expiry`.

@@ -1,5 +1,7 @@
 # Refusing overload with windows
 
+> [A horizon](admission-horizon.md) was built to replace the windows, and was worse where the processors are the limit.
+
 ## Problem
 
 At twice the capacity, pools filled to 200,000 entries, accepted calls waited for up to a minute, and goodput fell by a third. [Earlier attempts](../../bugs/fixed/scheduling/accepted-calls-expire-in-overload.md)
