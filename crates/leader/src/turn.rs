@@ -15,6 +15,9 @@ use crate::scheduler::Scheduler;
 
 /// More than 2,000 `arcade` transactions make, so that a usual block is not hashed early in its slot.
 const MAX_UNHASHED_WRITE_COUNT: usize = 6_144;
+/// That limit rises with the time until the seal, up to this factor half a slot before it. More writes
+/// share more of their paths, so each takes less time.
+const MAX_EARLY_HASHING_FACTOR: f64 = 4.0;
 /// Fewer writes are not worth a chunk.
 const MIN_UNHASHED_WRITE_COUNT: usize = 512;
 
@@ -208,8 +211,10 @@ impl HashingSchedule {
     pub fn poll_hashing(&mut self, write_count: usize, time_until_seal: Duration) -> bool {
         let is_final =
             time_until_seal < SEAL_LAG && !std::mem::replace(&mut self.is_seal_near, true);
+        let factor = (MAX_EARLY_HASHING_FACTOR * time_until_seal.div_duration_f64(SLOT / 2))
+            .clamp(1.0, MAX_EARLY_HASHING_FACTOR);
         !time_until_seal.is_zero()
-            && (write_count > self.max_write_count
+            && (write_count as f64 > self.max_write_count as f64 * factor
                 || is_final && write_count > MIN_UNHASHED_WRITE_COUNT)
     }
 
@@ -263,14 +268,16 @@ mod tests {
     fn writes_are_hashed_when_many_and_once_before_the_seal() {
         let mut schedule = HashingSchedule::default();
         let results = [
-            (4_000, 300),
+            (24_000, 400),
+            (25_000, 400),
             (7_000, 200),
+            (7_000, 60),
             (4_000, 35),
             (4_000, 20),
             (7_000, 0),
         ]
         .map(|(write_count, ms)| schedule.poll_hashing(write_count, Duration::from_millis(ms)));
-        assert_eq!(results, [false, true, true, false, false]);
+        assert_eq!(results, [false, true, false, true, true, false, false]);
         schedule.record_wait(SEAL_LAG);
         assert!(schedule.poll_hashing(4_000, Duration::from_millis(10)));
     }
