@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use libmimalloc_sys::{mi_collect, mi_option_arena_reserve, mi_option_purge_delay, mi_option_set};
+use meterchain_platform::ProcessUsage;
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -13,6 +14,14 @@ const PURGE_DELAY_MS: std::ffi::c_long = 24 * 60 * 60 * 1000;
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// A process that used less CPU time in one interval is idle.
 const IDLE_CPU_TIME: Duration = Duration::from_millis(150);
+/// mimalloc divides its heap into chunks of 32 MiB, and takes the first empty one for a block of this size.
+const CHUNK_BLOCK_BYTES: usize = (32 << 20) - (128 << 10);
+const PAGE_BYTES: usize = 4_096;
+/// One empty chunk is kept resident for this much resident memory, up to [`MAX_RESERVE_CHUNKS`].
+const BYTES_PER_RESERVE_CHUNK: u64 = 256 << 20;
+const MAX_RESERVE_CHUNKS: u64 = 3;
+/// At peak load the heap grows by about half a chunk in this time.
+const RESERVE_INTERVAL: Duration = Duration::from_millis(100);
 const SMALL_ARENA_KIB: std::ffi::c_long = 32 << 10;
 
 /// The Rust runtime allocates before `main`, so this runs as a constructor of the executable.
@@ -39,7 +48,8 @@ extern "C" fn limit_arena_size() {
     }
 }
 
-/// Keeps freed memory for reuse while the process is busy, and releases it when it is idle.
+/// Keeps freed memory for reuse while the process is busy, and releases it when it is idle. While it
+/// uses more than a core, some unused memory is kept resident too.
 ///
 /// By default mimalloc releases it every few seconds, and faulting it in again stalls a loaded
 /// node for hundreds of milliseconds (`journal/measurements/latency-and-capacity.md`).
@@ -50,13 +60,38 @@ pub fn release_memory_only_when_idle() {
     std::thread::spawn(|| {
         loop {
             let start = get_process_cpu_time();
-            std::thread::sleep(IDLE_CHECK_INTERVAL);
+            for _ in 0..IDLE_CHECK_INTERVAL.div_duration_f64(RESERVE_INTERVAL) as u32 {
+                let step_start = get_process_cpu_time();
+                std::thread::sleep(RESERVE_INTERVAL);
+                if get_process_cpu_time().saturating_sub(step_start) > RESERVE_INTERVAL {
+                    fault_in_reserve();
+                }
+            }
             if get_process_cpu_time().saturating_sub(start) < IDLE_CPU_TIME {
                 // SAFETY: Any thread may call it at any time; it touches no live allocation.
                 unsafe { mi_collect(true) };
             }
         }
     });
+}
+
+/// Writes to the chunks that the heap will grow into, so that their page faults fall on this thread. On
+/// a virtual machine one fault of a huge page takes milliseconds, for which dependent transactions wait.
+fn fault_in_reserve() {
+    let chunk_count = ProcessUsage::measure().resident_bytes / BYTES_PER_RESERVE_CHUNK;
+    let blocks = Vec::from_iter((0..chunk_count.min(MAX_RESERVE_CHUNKS)).map_while(|_| {
+        let mut block = Vec::<u8>::new();
+        block
+            .try_reserve_exact(CHUNK_BLOCK_BYTES)
+            .ok()
+            .map(|()| block)
+    }));
+    // The first blocks are already resident, so other threads can use them again at once.
+    for mut block in blocks {
+        for byte in block.spare_capacity_mut().iter_mut().step_by(PAGE_BYTES) {
+            std::hint::black_box(byte.write(0));
+        }
+    }
 }
 
 fn get_process_cpu_time() -> Duration {
