@@ -1,14 +1,19 @@
 //! The predicted dependencies between consecutive transactions.
+//!
+//! The committing thread adds transactions shortly before workers may start them, so no worker waits for
+//! the whole graph.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU16;
+use std::sync::atomic::Ordering::{Acquire, Release};
 
 use ahash::RandomState;
 use indexmap::{IndexMap, IndexSet};
+use meterchain_types::SignedTransaction;
 use smallvec::SmallVec;
 
-use super::lock_table::visit_predictions;
-use crate::Chain;
+use super::part_list::{PART_LENGTH, PartList};
 use crate::batch::Batch;
 use crate::key_prediction::{KeyPredictor, Lock};
 
@@ -18,14 +23,21 @@ const RUN_OVERHEAD_FUEL: u64 = 36_000;
 const MIN_FUEL_PER_THREAD: u64 = 2_400_000;
 /// The least number of transactions from which [`is_one_chain`] judges a longer segment.
 const CHAIN_SAMPLE_COUNT: usize = 32;
+/// Ends a list of successors. The first node is no successor.
+const NO_SUCCESSOR: u16 = 0;
 
-#[derive(Default)]
+struct Edge {
+    predecessor: u16,
+    /// The predecessor's successor before this one.
+    previous_successor: u16,
+}
+
 pub(super) struct Node {
-    /// The latest earlier writer of each lock. A later writer need not wait for a reader, who
+    /// One from the latest earlier writer of each lock. A later writer need not wait for a reader, who
     /// does not see its version.
-    predecessors: SmallVec<[u16; 4]>,
-    /// The one with the longest path after it comes first.
-    successors: SmallVec<[u16; 4]>,
+    edges: SmallVec<[Edge; 4]>,
+    /// The start of the list of its successors, which continues in their edges.
+    latest_successor: AtomicU16,
     pub fuel: u64,
     /// Equal for the calls of one contract.
     pub contract_index: u16,
@@ -33,71 +45,157 @@ pub(super) struct Node {
 
 impl Node {
     pub fn iter_predecessors(&self) -> impl Iterator<Item = usize> {
-        self.predecessors.iter().copied().map(usize::from)
-    }
-
-    pub fn iter_successors(&self) -> impl Iterator<Item = usize> {
-        self.successors.iter().copied().map(usize::from)
+        self.edges.iter().map(|edge| edge.predecessor.into())
     }
 }
 
 pub(super) struct Graph {
-    pub nodes: Vec<Node>,
-    pub has_several_contracts: bool,
-    /// The number of threads beyond which execution becomes no faster.
-    pub useful_thread_count: usize,
+    pub nodes: PartList<Node>,
 }
 
 impl Graph {
-    /// Returns the graph of the transactions at `indexes`, of which there are less than 2^16.
-    pub fn new(
-        chain: &Chain,
-        batch: &impl Batch,
-        predictor: &Arc<KeyPredictor>,
-        indexes: Range<usize>,
-    ) -> Self {
-        let capacity = indexes.len().saturating_mul(2);
-        let mut writers = IndexMap::with_capacity_and_hasher(capacity, RandomState::new());
-        let mut contracts = IndexSet::with_hasher(RandomState::new());
-        let mut nodes = Vec::<Node>::with_capacity(indexes.len());
-        let to_u16 = |index: usize| u16::try_from(index).expect("a segment is shorter than 2^16");
-        visit_predictions(chain, batch, predictor, indexes, |part| {
-            for prediction in &part.predictions {
-                let node_index = to_u16(nodes.len());
-                let mut node = Node {
-                    fuel: prediction.fuel.saturating_add(RUN_OVERHEAD_FUEL),
-                    contract_index: to_u16(contracts.insert_full(prediction.contract_hash).0),
-                    ..Node::default()
-                };
-                for lock in &part.locks[prediction.lock_indexes.clone()] {
-                    let writer = match lock.is_written {
-                        true => writers.insert(lock.hash, node_index),
-                        false => writers.get(&lock.hash).copied(),
-                    };
-                    if let Some(writer) = writer.filter(|writer| *writer != node_index)
-                        && !node.predecessors.contains(&writer)
-                    {
-                        node.predecessors.push(writer);
-                        nodes[usize::from(writer)].successors.push(node_index);
-                    }
-                }
-                nodes.push(node);
-            }
-        });
-        let critical_fuel = sort_successors(&mut nodes);
-        let total_fuel = (nodes.iter().map(|node| node.fuel)).fold(0, u64::saturating_add);
-        // Rounding to the nearest keeps a batch on one thread if two thirds of it are one chain.
-        let path_count = (total_fuel.saturating_add(critical_fuel / 2)).checked_div(critical_fuel);
-        let thread_count = match path_count.unwrap_or(0) {
-            0..=1 => 1,
-            path_count => (path_count.saturating_add(1)).min(total_fuel / MIN_FUEL_PER_THREAD),
-        };
+    /// Yields the successors of `index` that have been added, the latest first.
+    pub fn iter_successors(&self, index: usize) -> impl Iterator<Item = usize> {
+        let to_index =
+            |successor: u16| (successor != NO_SUCCESSOR).then_some(usize::from(successor));
+        let latest = to_index(self.nodes[index].latest_successor.load(Acquire));
+        std::iter::successors(latest, move |successor| {
+            let mut edges = self.nodes[*successor].edges.iter();
+            let edge = edges.find(|edge| usize::from(edge.predecessor) == index)?;
+            to_index(edge.previous_successor)
+        })
+    }
+}
+
+/// The planner's own record of a node.
+struct PlannedNode {
+    latest_successor: u16,
+    /// That of the longest path that ends with it.
+    path_fuel: u64,
+}
+
+/// Extends a [`Graph`] by one part at a time.
+pub(super) struct Planner {
+    pub graph: Arc<Graph>,
+    pub predictor: Arc<KeyPredictor>,
+    /// The transactions of the whole graph, of which there are less than 2^16.
+    pub indexes: Range<usize>,
+    nodes: Vec<PlannedNode>,
+    /// The latest writer of each lock.
+    writers: IndexMap<u64, u16, RandomState>,
+    contracts: IndexSet<u64, RandomState>,
+    total_fuel: u64,
+    critical_fuel: u64,
+}
+
+impl Planner {
+    pub fn new(predictor: &Arc<KeyPredictor>, indexes: Range<usize>) -> Self {
+        let capacity = indexes.len();
         Self {
-            nodes,
-            has_several_contracts: contracts.len() > 1,
-            useful_thread_count: thread_count.try_into().unwrap_or(usize::MAX),
+            graph: Arc::new(Graph {
+                nodes: PartList::new(capacity),
+            }),
+            predictor: predictor.clone(),
+            indexes,
+            nodes: Vec::with_capacity(capacity),
+            writers: IndexMap::with_capacity_and_hasher(
+                capacity.saturating_mul(2),
+                RandomState::new(),
+            ),
+            contracts: IndexSet::default(),
+            total_fuel: 0,
+            critical_fuel: 0,
         }
     }
+
+    /// Returns the number of nodes so far.
+    pub fn count_nodes(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub fn has_several_contracts(&self) -> bool {
+        self.contracts.len() > 1
+    }
+
+    /// Adds the next part. Returns false if the graph is complete.
+    pub fn add_part(&mut self, batch: &impl Batch) -> bool {
+        let first_index = self.nodes.len();
+        let indexes = self.indexes.clone().skip(first_index).take(PART_LENGTH);
+        if indexes.len() == 0 {
+            return false;
+        }
+        SignedTransaction::prefetch_all(indexes.clone().map(|index| batch.get_transaction(index)));
+        let part = indexes.map(|index| self.plan_node(batch, index)).collect();
+        let nodes = &self.graph.nodes;
+        nodes.set_part(first_index, part);
+        for index in first_index..self.nodes.len() {
+            for predecessor in nodes[index].iter_predecessors() {
+                (nodes[predecessor].latest_successor).store(to_u16(index), Release);
+            }
+        }
+        true
+    }
+
+    fn plan_node(&mut self, batch: &impl Batch, batch_index: usize) -> Node {
+        let (transaction, index) = (batch.get_transaction(batch_index), to_u16(self.nodes.len()));
+        let profile = self.predictor.get_profile(transaction);
+        let (mut edges, mut preceding_fuel) = (SmallVec::<[Edge; 4]>::new(), 0);
+        for lock in self.predictor.predict_locks(profile, transaction) {
+            let writer = match lock.is_written {
+                true => self.writers.insert(lock.hash, index),
+                false => self.writers.get(&lock.hash).copied(),
+            };
+            if let Some(predecessor) = writer
+                && let Some(node) = self.nodes.get_mut(usize::from(predecessor))
+                && node.latest_successor != index
+            {
+                preceding_fuel = node.path_fuel.max(preceding_fuel);
+                edges.push(Edge {
+                    predecessor,
+                    previous_successor: std::mem::replace(&mut node.latest_successor, index),
+                });
+            }
+        }
+        let fuel = (batch.get_recorded_fuel(batch_index).unwrap_or(profile.fuel))
+            .saturating_add(RUN_OVERHEAD_FUEL);
+        let path_fuel = preceding_fuel.saturating_add(fuel);
+        self.total_fuel = self.total_fuel.saturating_add(fuel);
+        self.critical_fuel = self.critical_fuel.max(path_fuel);
+        self.nodes.push(PlannedNode {
+            latest_successor: NO_SUCCESSOR,
+            path_fuel,
+        });
+        let contract_hash = self.predictor.hash_contract(transaction);
+        Node {
+            edges,
+            latest_successor: NO_SUCCESSOR.into(),
+            fuel,
+            contract_index: to_u16(self.contracts.insert_full(contract_hash).0),
+        }
+    }
+
+    /// Estimates from the nodes so far the number of threads beyond which execution becomes no faster.
+    pub fn estimate_thread_count(&self) -> usize {
+        let to_usize = |count: u64| usize::try_from(count).unwrap_or(usize::MAX);
+        // Rounding to the nearest keeps a batch on one thread if two thirds of it are one chain.
+        let path_count = (self.total_fuel.saturating_add(self.critical_fuel / 2))
+            .checked_div(self.critical_fuel);
+        let segment_fuel = (to_usize(self.total_fuel).checked_div(self.nodes.len()))
+            .map_or(0, |mean_fuel| mean_fuel.saturating_mul(self.indexes.len()));
+        match to_usize(path_count.unwrap_or(0)) {
+            0..=1 => 1,
+            // A few long runs lengthen the longest path of a short graph more than that of a long one.
+            path_count => (path_count.saturating_add(path_count.div_ceil(2))).min(
+                segment_fuel
+                    .checked_div(to_usize(MIN_FUEL_PER_THREAD))
+                    .unwrap_or(0),
+            ),
+        }
+    }
+}
+
+fn to_u16(index: usize) -> u16 {
+    u16::try_from(index).expect("a segment is shorter than 2^16")
 }
 
 /// Returns whether evenly spaced transactions at `indexes` all write one lock. Building their graph
@@ -118,16 +216,4 @@ pub(super) fn is_one_chain(
         common_locks.retain(|lock| locks.contains(lock));
         !common_locks.is_empty()
     })
-}
-
-/// Orders each node's successors, and returns the fuel of the longest path.
-fn sort_successors(nodes: &mut [Node]) -> u64 {
-    let mut path_fuels = vec![0; nodes.len()];
-    for (index, node) in nodes.iter_mut().enumerate().rev() {
-        let get_path_fuel = |successor: &u16| path_fuels[usize::from(*successor)];
-        (node.successors).sort_unstable_by_key(|index| std::cmp::Reverse(get_path_fuel(index)));
-        let following_fuel = node.successors.first().map_or(0, get_path_fuel);
-        path_fuels[index] = node.fuel.saturating_add(following_fuel);
-    }
-    path_fuels.into_iter().max().unwrap_or(0)
 }

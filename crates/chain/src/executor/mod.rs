@@ -1,14 +1,14 @@
 //! Executes a batch on several threads, with results identical to serial order.
 //!
 //! The calling thread commits the transactions in order. It divides them into segments, predicts the
-//! [dependencies](graph) of each, and lets workers [run](schedule) them before their turn. It takes
+//! [dependencies](graph) within each, and lets workers [run](schedule) them before their turn. It takes
 //! such a result only if the [commit log](crate::commit_log) shows that it read what serial order
 //! gives it, and otherwise runs the transaction itself. Predictions and thread timing can therefore
 //! change the speed but never a verdict. `journal/decisions/execution/dependency-graph.md` has the
 //! measurements.
 
 mod graph;
-mod lock_table;
+mod part_list;
 mod ready_set;
 mod sampler;
 mod schedule;
@@ -23,9 +23,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use meterchain_metering::{AbandonReason, RunCost, RunKind};
 use meterchain_types::{LocalFault, Receipt};
 
-use self::graph::{Graph, is_one_chain};
+use self::graph::{Planner, is_one_chain};
 use self::sampler::Sampler;
-use self::schedule::Schedule;
 pub(crate) use self::segment::MAX_RUN_AHEAD;
 use self::segment::Segment;
 use crate::BlockError;
@@ -43,6 +42,8 @@ const GROUP_LENGTH: usize = 16;
 /// The length of a segment as a multiple of the distance that workers run ahead. Workers are idle
 /// between segments, but new predictions apply only to the next one.
 const SEGMENT_FACTOR: usize = 16;
+/// This many transactions at the start of a segment decide the number of its threads.
+const SAMPLE_LENGTH: usize = 256;
 /// After a segment has failed, this many transactions are executed serially. Each further failure
 /// in a row doubles that.
 const MIN_SERIAL_LENGTH: usize = 128;
@@ -211,24 +212,29 @@ impl<B: Batch> Executor<B> {
         index..index.saturating_add(max_length).min(self.batch.len())
     }
 
-    fn start_segment(&self, indexes: Range<usize>, run_ahead: usize) -> Option<Segment<B>> {
+    fn start_segment(&mut self, indexes: Range<usize>, run_ahead: usize) -> Option<Segment<B>> {
         let (predictor, index) = (self.sampler.get_predictor(), indexes.start);
         if is_one_chain(&self.batch, predictor, indexes.clone()) {
             return None;
         }
-        let graph = Graph::new(&self.block.chain, &self.batch, predictor, indexes);
-        let thread_count = (graph.useful_thread_count).min(self.block.chain.execution_thread_count);
-        (thread_count > 1).then(|| {
-            Segment::new(Schedule::start(
-                &self.block,
-                &self.batch,
-                predictor,
-                graph,
-                (index, self.first_position.add_offset(index)),
-                thread_count.saturating_sub(1),
-                run_ahead,
-            ))
-        })
+        let mut planner = Planner::new(predictor, indexes);
+        while planner.count_nodes() < SAMPLE_LENGTH && planner.add_part(&self.batch) {}
+        let thread_count =
+            (planner.estimate_thread_count()).min(self.block.chain.execution_thread_count);
+        if thread_count <= 1 {
+            self.segment_end = index.saturating_add(planner.count_nodes());
+            return None;
+        }
+        let first_position = self.first_position.add_offset(index);
+        let worker_count = thread_count.saturating_sub(1);
+        Some(Segment::start(
+            &self.block,
+            &self.batch,
+            planner,
+            first_position,
+            worker_count,
+            run_ahead,
+        ))
     }
 
     fn take_early_result(

@@ -14,7 +14,8 @@ use crossbeam_utils::atomic::AtomicCell;
 use meterchain_metering::{AbandonReason, RunKind};
 use parking_lot::{Condvar, Mutex};
 
-use super::graph::Graph;
+use super::graph::{Graph, Planner};
+use super::part_list::{PART_LENGTH, PartList};
 use super::ready_set::ReadySet;
 use super::{FinishedRun, GROUP_LENGTH, preload_group};
 use crate::batch::Batch;
@@ -67,17 +68,18 @@ pub(super) struct Task<O> {
 /// The tasks are indexed from 0, like the nodes of `graph`.
 pub(super) struct Schedule<B: Batch> {
     pub block: Arc<SharedBlock>,
-    batch: B,
+    pub batch: B,
     predictor: Arc<KeyPredictor>,
-    pub graph: Graph,
+    pub graph: Arc<Graph>,
     /// The index in `batch` of task 0.
     pub first_index: usize,
     first_position: Position,
-    pub tasks: Box<[CachePadded<Task<B::Output>>]>,
+    pub task_count: usize,
+    pub tasks: PartList<CachePadded<Task<B::Output>>>,
     pub ready: ReadySet,
     /// The first task that is not admitted, or `usize::MAX` once no further one will be.
     pub next_index: CachePadded<AtomicUsize>,
-    /// Workers admit no group from this index on.
+    /// Workers admit no group from this index on. The groups before it have their tasks.
     pub admission_limit: CachePadded<AtomicUsize>,
     /// The number of closed tasks.
     pub closed_count: CachePadded<AtomicUsize>,
@@ -98,16 +100,42 @@ struct WorkerCounts {
 }
 
 impl<B: Batch> Schedule<B> {
-    /// Starts up to `worker_count` workers on the transactions of `graph`.
-    pub fn start(
+    /// Returns a schedule with a task for each node that `planner` has so far.
+    pub fn new(
         block: &Arc<SharedBlock>,
         batch: &B,
-        predictor: &Arc<KeyPredictor>,
-        graph: Graph,
-        (first_index, first_position): (usize, Position),
-        worker_count: usize,
-        admission_limit: usize,
-    ) -> Arc<Self> {
+        planner: &Planner,
+        first_position: Position,
+        max_worker_count: usize,
+    ) -> Self {
+        let task_count = planner.indexes.len();
+        let schedule = Self {
+            block: block.clone(),
+            batch: batch.with_kind(RunKind::Early),
+            predictor: planner.predictor.clone(),
+            graph: planner.graph.clone(),
+            first_index: planner.indexes.start,
+            first_position,
+            task_count,
+            tasks: PartList::new(task_count),
+            ready: ReadySet::new(task_count),
+            next_index: CachePadded::default(),
+            admission_limit: CachePadded::default(),
+            closed_count: CachePadded::default(),
+            has_isolated_tasks: false.into(),
+            is_closed: false.into(),
+            wasted_fuel: CachePadded::default(),
+            max_worker_count,
+            workers: CachePadded::default(),
+        };
+        for first_index in (0..planner.count_nodes()).step_by(PART_LENGTH) {
+            schedule.add_tasks(first_index);
+        }
+        schedule
+    }
+
+    /// Creates the tasks of the part that starts at `first_index`.
+    pub fn add_tasks(&self, first_index: usize) {
         let create_task = |_| {
             CachePadded::new(Task {
                 status: AtomicCell::default(),
@@ -118,26 +146,8 @@ impl<B: Batch> Schedule<B> {
                 result: Mutex::new(None),
             })
         };
-        let schedule = Arc::new(Self {
-            block: block.clone(),
-            batch: batch.with_kind(RunKind::Early),
-            predictor: predictor.clone(),
-            first_index,
-            first_position,
-            tasks: graph.nodes.iter().map(create_task).collect(),
-            ready: ReadySet::new(graph.nodes.len()),
-            next_index: CachePadded::default(),
-            admission_limit: CachePadded::new(admission_limit.into()),
-            closed_count: CachePadded::default(),
-            has_isolated_tasks: (B::HAS_SECRET_DRAWS && graph.has_several_contracts).into(),
-            is_closed: false.into(),
-            wasted_fuel: CachePadded::default(),
-            max_worker_count: worker_count,
-            workers: CachePadded::default(),
-            graph,
-        });
-        (0..worker_count).for_each(|_| schedule.spawn_worker());
-        schedule
+        let end = first_index.saturating_add(PART_LENGTH).min(self.task_count);
+        (self.tasks).set_part(first_index, (first_index..end).map(create_task).collect());
     }
 
     pub fn get_position(&self, index: usize) -> Position {
@@ -176,11 +186,11 @@ impl<B: Batch> Schedule<B> {
     pub fn iter_ready_successors(&self, index: usize) -> impl Iterator<Item = usize> {
         // Two predecessors that finish at once must not both miss the other's status.
         std::sync::atomic::fence(SeqCst);
-        (self.graph.nodes[index].iter_successors()).filter(|index| self.is_ready(*index))
+        (self.graph.iter_successors(index)).filter(|index| self.is_ready(*index))
     }
 
     fn can_admit_at(&self, next_index: usize) -> bool {
-        next_index < self.admission_limit.load(Relaxed).min(self.tasks.len())
+        next_index < self.admission_limit.load(Acquire)
     }
 
     pub fn has_work(&self) -> bool {
@@ -195,7 +205,7 @@ impl<B: Batch> Schedule<B> {
         let Ok(start) = self.next_index.fetch_update(SeqCst, Relaxed, advance) else {
             return false;
         };
-        let indexes = start..start.saturating_add(GROUP_LENGTH).min(self.tasks.len());
+        let indexes = start..start.saturating_add(GROUP_LENGTH).min(self.task_count);
         preload_group(
             &self.block,
             &self.batch,
@@ -208,7 +218,7 @@ impl<B: Batch> Schedule<B> {
 
     /// Appends the ready tasks among `indexes` to `ready`, in descending order.
     pub fn admit_tasks(&self, indexes: Range<usize>, ready: &mut Vec<usize>) {
-        for task in &self.tasks[indexes.clone()] {
+        for task in indexes.clone().map(|index| &self.tasks[index]) {
             let _ = (task.status).compare_exchange(TaskStatus::Unadmitted, TaskStatus::Waiting);
         }
         std::sync::atomic::fence(SeqCst);
@@ -235,7 +245,7 @@ impl<B: Batch> Schedule<B> {
         }
     }
 
-    fn spawn_worker(self: &Arc<Self>) {
+    pub fn spawn_worker(self: &Arc<Self>) {
         let increment =
             |count: usize| (count < self.max_worker_count).then(|| count.saturating_add(1));
         if (self
@@ -295,11 +305,16 @@ impl<B: Batch> Schedule<B> {
             if !self.run_task(index, &|| false) {
                 return;
             }
-            let mut successors = self.iter_ready_successors(index);
-            let Some(successor) = successors.next() else {
+            // The earliest successor is the most likely to be on a long path.
+            let mut successors = Vec::new();
+            let earliest = self.iter_ready_successors(index).reduce(|later, earlier| {
+                successors.push(later);
+                earlier
+            });
+            let Some(successor) = earliest else {
                 return;
             };
-            self.share_tasks(&mut successors.collect());
+            self.share_tasks(&mut successors);
             index = successor;
         }
     }
@@ -389,14 +404,14 @@ impl<B: Batch> Schedule<B> {
     /// Discards the results that depend on the discarded writes of task `index`, so that they are
     /// repeated in parallel instead of one by one at their turns.
     pub fn reset_stale_successors(&self, index: usize) {
-        let mut indexes = Vec::from_iter(self.graph.nodes[index].iter_successors());
+        let mut indexes = Vec::from_iter(self.graph.iter_successors(index));
         while let Some(index) = indexes.pop() {
             let (task, state) = (&self.tasks[index], self.get_state(index));
             let mut result = task.result.lock();
             if let Some(run) = result.take_if(|run| !run.effects.reads.is_current(state)) {
                 run.effects.discard(&self.block.writes.map);
                 (task.status).store(self.record_stale_run(index, run.attempt.cost.fuel));
-                indexes.extend(self.graph.nodes[index].iter_successors());
+                indexes.extend(self.graph.iter_successors(index));
             }
         }
     }

@@ -6,9 +6,12 @@ use std::time::Duration;
 
 use meterchain_platform::prefetch_value;
 
+use super::graph::Planner;
 use super::schedule::{POLL_COUNT, Schedule, TaskStatus, poll_briefly};
 use super::{FinishedRun, GROUP_LENGTH};
 use crate::batch::Batch;
+use crate::open_block::SharedBlock;
+use crate::versioned_map::Position;
 
 /// Workers start a transaction at most this far before its turn. Discarded runs shorten the
 /// distance, which bounds the work that one wrong prediction invalidates.
@@ -32,7 +35,8 @@ const PREFETCH_DISTANCE: usize = 4;
 
 /// Its methods take indexes of the batch. Dropping it discards every uncommitted result.
 pub(super) struct Segment<B: Batch> {
-    schedule: Arc<Schedule<B>>,
+    pub schedule: Arc<Schedule<B>>,
+    planner: Planner,
     /// The first task that is not closed.
     turn_index: usize,
     /// Whether the writes of that task's result are still those that its successors have seen.
@@ -45,16 +49,29 @@ pub(super) struct Segment<B: Batch> {
 }
 
 impl<B: Batch> Segment<B> {
-    pub fn new(schedule: Arc<Schedule<B>>) -> Self {
-        Self {
-            run_ahead: schedule.admission_limit.load(Relaxed),
-            schedule,
+    /// Starts up to `worker_count` workers on the graph of `planner`.
+    pub fn start(
+        block: &Arc<SharedBlock>,
+        batch: &B,
+        planner: Planner,
+        first_position: Position,
+        worker_count: usize,
+        run_ahead: usize,
+    ) -> Self {
+        let mut segment = Self {
+            schedule: Schedule::new(block, batch, &planner, first_position, worker_count).into(),
+            planner,
             turn_index: 0,
             is_result_used: false,
+            run_ahead,
             failure_budget: MAX_EXCESS_FAILURES,
             admitted_count: None,
             ready: Vec::new(),
-        }
+        };
+        segment.raise_admission_limit(MIN_RUN_AHEAD);
+        (0..worker_count).for_each(|_| segment.schedule.spawn_worker());
+        segment.raise_admission_limit(run_ahead);
+        segment
     }
 
     /// Returns whether serial execution would be faster.
@@ -69,10 +86,12 @@ impl<B: Batch> Segment<B> {
     /// Starts no further group, and returns the index before which transactions can have started.
     pub fn stop_admission(&mut self) -> usize {
         let Schedule {
-            next_index, tasks, ..
+            next_index,
+            task_count,
+            ..
         } = &*self.schedule;
         let count = (self.admitted_count)
-            .get_or_insert_with(|| next_index.swap(usize::MAX, SeqCst).min(tasks.len()));
+            .get_or_insert_with(|| next_index.swap(usize::MAX, SeqCst).min(*task_count));
         self.schedule.first_index.saturating_add(*count)
     }
 
@@ -110,7 +129,7 @@ impl<B: Batch> Segment<B> {
     /// Offers the rest of the current group to all threads. Its owner may have been descheduled.
     fn share_group(&mut self) {
         let start = self.turn_index.saturating_add(1);
-        let end = (start.next_multiple_of(GROUP_LENGTH)).min(self.schedule.tasks.len());
+        let end = (start.next_multiple_of(GROUP_LENGTH)).min(self.schedule.task_count);
         if self.turn_index < self.admitted_count.unwrap_or(usize::MAX) {
             self.schedule.admit_tasks(start..end, &mut self.ready);
             self.schedule.share_tasks(&mut self.ready);
@@ -199,11 +218,30 @@ impl<B: Batch> Segment<B> {
         }
         if self.turn_index.is_multiple_of(GROUP_LENGTH) {
             self.update_run_ahead();
-            let limit = self.turn_index.saturating_add(self.run_ahead);
-            self.schedule.admission_limit.store(limit, Relaxed);
+            self.schedule.ready.skip_indexes_before(self.turn_index);
+            self.raise_admission_limit(self.turn_index.saturating_add(self.run_ahead));
             if self.schedule.has_work() {
                 self.schedule.request_worker();
             }
+        }
+    }
+
+    /// Plans the tasks before `limit`, and lets workers start each part at once.
+    fn raise_admission_limit(&mut self, limit: usize) {
+        let schedule = &self.schedule;
+        loop {
+            // This precedes the admission of any task that follows a call of another contract.
+            if B::HAS_SECRET_DRAWS && self.planner.has_several_contracts() {
+                schedule.has_isolated_tasks.store(true, SeqCst);
+            }
+            let node_count = self.planner.count_nodes();
+            (schedule.admission_limit).store(limit.min(node_count), Release);
+            if node_count >= limit.min(schedule.task_count) {
+                return;
+            }
+            // Workers follow a new edge at once, so its task must exist.
+            schedule.add_tasks(node_count);
+            self.planner.add_part(&schedule.batch);
         }
     }
 

@@ -7,6 +7,7 @@ use meterchain_state::{State, StateReader};
 use meterchain_testkit::{TestChain, create_genesis};
 use meterchain_types::{Account, SignedTransaction};
 
+use super::schedule::Schedule;
 use super::schedule::TaskStatus::{self, *};
 use super::*;
 use crate::Chain;
@@ -19,6 +20,8 @@ const CHECKPOINT_NS: u64 = 100_000;
 enum Action {
     /// Adds 1 to a counter that all transactions share.
     Increment,
+    /// Only reads that counter.
+    Read,
     /// Like `Increment`, after a call to another contract.
     CallAndIncrement,
     /// Runs for 100 ms of the batch's own clock.
@@ -83,7 +86,7 @@ impl Batch for CounterBatch {
         is_cancelled: &dyn Fn() -> bool,
     ) -> Result<Attempt, BlockError> {
         let is_finished = match self.transactions[index].1 {
-            Action::Increment => true,
+            Action::Increment | Action::Read => true,
             Action::CallAndIncrement => state.permit_contract_call(),
             Action::Stall => (0..1_000).all(|_| {
                 self.time_ns.fetch_add(CHECKPOINT_NS, Relaxed);
@@ -91,7 +94,9 @@ impl Batch for CounterBatch {
             }),
         };
         let count = state.get(b"counter")?.map_or(0, |value| value[0]);
-        state.write_value(b"counter", &[count + 1])?;
+        if !matches!(self.transactions[index].1, Action::Read) {
+            state.write_value(b"counter", &[count + 1])?;
+        }
         let mut run = TransactionRun::default();
         run.receipt.fuel = count.into();
         Ok(Attempt {
@@ -120,11 +125,14 @@ fn start_executor(
     let (_, head) = chain.create_genesis(&genesis, State::empty()).unwrap();
     let block = (OpenBlock::new(&chain, &head, signer.get_next_context()).unwrap()).shared;
     let (mut executor, predictor) = (Executor::new(&block, batch.clone()), Arc::default());
-    let graph = Graph::new(&chain, &batch, &predictor, 0..calls.len());
-    let start = (0, executor.first_position);
-    let schedule = Schedule::start(&block, &batch, &predictor, graph, start, 0, MAX_RUN_AHEAD);
+    let (planner, position) = (
+        Planner::new(&predictor, 0..calls.len()),
+        executor.first_position,
+    );
+    let segment = Segment::start(&block, &batch, planner, position, 0, MAX_RUN_AHEAD);
+    let schedule = segment.schedule.clone();
     assert!(schedule.admit_group(&mut Vec::new()));
-    (executor.segment, executor.segment_end) = (Some(Segment::new(schedule.clone())), calls.len());
+    (executor.segment, executor.segment_end) = (Some(segment), calls.len());
     (executor, schedule)
 }
 
@@ -226,4 +234,22 @@ fn only_transactions_that_all_write_one_lock_are_one_chain() {
     let (executor, _) = start_executor(&calls.map(|sender| (sender, "game", Action::Increment)));
     let is_chain = |indexes| is_one_chain(&executor.batch, &KeyPredictor::default(), indexes);
     assert_eq!([0..3, 0..4].map(is_chain), [true, false]);
+}
+
+/// The second contract is beyond the part of the graph that exists at the start.
+#[test]
+fn call_that_is_planned_late_waits_for_its_predecessor_and_sees_no_uncommitted_write() {
+    let mut calls = vec![("player0", "game", Action::Increment); MAX_RUN_AHEAD + 2];
+    calls[1..MAX_RUN_AHEAD].fill(("player1", "game", Action::Read));
+    calls[MAX_RUN_AHEAD - 1] = calls[0];
+    calls[MAX_RUN_AHEAD + 1] = ("player2", "other", Action::Read);
+    let (mut executor, schedule) = start_executor(&calls);
+    assert!(schedule.tasks.get(MAX_RUN_AHEAD).is_none());
+    (0..GROUP_LENGTH).for_each(|index| assert!(commit_output(&mut executor, index) <= 1));
+    while schedule.admit_group(&mut Vec::new()) {}
+    assert_eq!(run_early(&schedule, MAX_RUN_AHEAD - 1), Some(1));
+    let successors = Vec::from_iter(schedule.iter_ready_successors(MAX_RUN_AHEAD - 1));
+    assert_eq!(successors, [MAX_RUN_AHEAD]);
+    let counts = [0, 1].map(|offset| run_early(&schedule, MAX_RUN_AHEAD + offset));
+    assert_eq!(counts, [Some(2), Some(1)]);
 }
