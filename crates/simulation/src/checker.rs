@@ -18,6 +18,7 @@ use crate::cluster::studio::Studio;
 use crate::coin::DrawLog;
 use crate::scenario::MAX_COMMON_CLOCK_OFFSET_MS;
 use crate::ticket_adversary::TicketAdversary;
+use crate::timer_log::TimerLog;
 
 /// Only the calls of `Fault::LargeReceipt` have receipts of this size.
 pub(crate) const LARGE_RECEIPT_BYTES: usize = 1_900;
@@ -35,6 +36,7 @@ pub(crate) struct Checker {
     pub counters: crate::Counters,
     pub draws: DrawLog,
     pub tickets: TicketAdversary,
+    pub timers: TimerLog,
     pub studio: Option<Studio>,
     pub is_halt_expected: bool,
     /// The block log of each running process, by machine index.
@@ -81,6 +83,7 @@ impl Checker {
             counters: BTreeMap::new(),
             draws: DrawLog::default(),
             tickets,
+            timers: TimerLog::default(),
             studio: None,
             is_halt_expected: false,
             block_logs: BTreeMap::new(),
@@ -225,6 +228,9 @@ impl Checker {
                 "usage window of {name} at height {height}"
             );
         }
+        let (call_count, late_call_count) = self.timers.apply_block(block);
+        self.add_count("timers.calls", call_count);
+        self.add_count("timers.late_calls", late_call_count);
         self.tickets.apply_block(block);
         self.tickets.record_dealing(&state);
         self.entry_counts.push(block.entries.len());

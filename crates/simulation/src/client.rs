@@ -6,7 +6,9 @@ use std::sync::Arc;
 use meterchain_chain::ChainState;
 use meterchain_crypto::{SecretKey, deal_devnet_draw_keys, derive_devnet_key, sign_transaction};
 use meterchain_mempool::AdmissionResult;
-use meterchain_testkit::{LossReaction, Step, create_producer, encode_script, parse_name};
+use meterchain_testkit::{
+    LossReaction, Step, TimerCommand, create_producer, encode_script, parse_name,
+};
 use meterchain_types::{
     Hash, Name, PROTOCOL_VERSION, Refusal, SignedTransaction, SystemAction, Transaction,
     TransactionId, compute_epoch_base, encode,
@@ -139,6 +141,19 @@ impl TransactionGenerator {
             reaction.encode_args(200_000),
             DEFAULT_MAX_CPU_US,
         );
+        let player_index = self.rng.random_range(1..PLAYER_COUNT);
+        self.sign_call(player_index, call, slot + LIFETIME_SLOTS)
+    }
+
+    /// Returns a call from a random player that schedules calls under new keys.
+    pub fn generate_timers(&mut self, slot: u64) -> SignedTransaction {
+        const CALL_COUNT: u64 = 25;
+        let (key, due_slot) = (
+            self.rng.random::<u64>() >> 1,
+            slot + self.rng.random_range(0..8),
+        );
+        let command = TimerCommand::ReadTime.schedule_at(due_slot, key..key + CALL_COUNT);
+        let call = ("timer", "fire", encode(&command), DEFAULT_MAX_CPU_US);
         let player_index = self.rng.random_range(1..PLAYER_COUNT);
         self.sign_call(player_index, call, slot + LIFETIME_SLOTS)
     }

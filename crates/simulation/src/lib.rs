@@ -18,6 +18,7 @@ mod observation;
 mod runtime;
 mod scenario;
 mod ticket_adversary;
+mod timer_log;
 mod topology;
 
 use std::collections::BTreeMap;

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use meterchain_testkit::{add_emitter_contract, add_lottery_contract, create_genesis, parse_name};
+use meterchain_testkit::{
+    add_emitter_contract, add_lottery_contract, add_timer_contract, create_genesis, parse_name,
+};
 use meterchain_types::{Genesis, Name, Parameters, Rules};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
@@ -185,6 +187,8 @@ pub struct Scenario {
     pub has_studio: bool,
     /// If present, players keep committing tickets.
     pub tickets: Option<TicketLoad>,
+    /// Whether players keep scheduling calls.
+    pub has_timers: bool,
     /// The schedule.
     pub faults: Vec<ScheduledFault>,
 }
@@ -212,6 +216,7 @@ impl Scenario {
             capacity_per_second: Parameters::DEFAULT_CAPACITY,
             has_studio: false,
             tickets: None,
+            has_timers: false,
             faults: Vec::new(),
         }
     }
@@ -399,6 +404,9 @@ impl Scenario {
         }
         if (self.faults.iter()).any(|entry| matches!(entry.fault, Fault::Flip(_))) {
             add_coin_contract(&mut genesis);
+        }
+        if self.has_timers {
+            add_timer_contract(&mut genesis, "timer");
         }
         if self.tickets.is_some() {
             add_lottery_contract(&mut genesis, "lottery");

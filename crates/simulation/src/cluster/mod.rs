@@ -190,6 +190,9 @@ impl<'a> Cluster<'a> {
                 self.unsent
                     .extend(missing.map(|_| self.generator.generate_transfer(final_slot)));
                 self.unsent.push(self.generator.generate_action(final_slot));
+                if self.scenario.has_timers {
+                    self.unsent.push(self.generator.generate_timers(final_slot));
+                }
                 if self.scenario.tickets.is_some() {
                     self.unsent.push(self.generator.generate_commit(final_slot));
                 }
@@ -455,6 +458,7 @@ impl<'a> Cluster<'a> {
             });
             let has_recovered = recovered_processes.count() == running_count
                 && self.unsent.is_empty()
+                && self.checker.lock().timers.is_empty()
                 && self.checker.lock().tickets.is_settled();
             self.supervise_nodes();
             if has_recovered {

@@ -14,6 +14,7 @@ mod lost_disks;
 mod lost_regions;
 mod protocol_upgrade;
 mod regions;
+mod scheduled_calls;
 mod studio;
 mod thin_links;
 mod tickets;

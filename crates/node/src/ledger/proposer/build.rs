@@ -184,11 +184,13 @@ impl Build {
         {
             return Ok(start_time + STEP_TIME);
         }
-        let has_settlements = self.settle_tickets(had_backlog, seal_time, end_time)?;
+        // Any other entry ends the block's scheduled calls.
+        self.has_backlog = self.execute_scheduled_calls(time_until_seal, end_time)?;
+        let has_settlements =
+            !self.has_backlog && self.settle_tickets(had_backlog, seal_time, end_time)?;
         if !self.is_full() {
             self.source.collect_arrivals();
         }
-        self.has_backlog = self.execute_scheduled_calls(time_until_seal, end_time)?;
         while !self.has_backlog
             && (self.execute_batch(seal_time, end_time)?
                 || self.has_waiting_arrivals() && self.source.collect_arrivals())
