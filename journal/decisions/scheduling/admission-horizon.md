@@ -34,8 +34,11 @@ Two producers and a follower with 2 cores each, 100,000 accounts, `arcade`. Each
 | 20,000 a second, and a producer paused for 2 s | Windows | **None refused** | 3,869; 3,966 | |
 | | Horizon | **1.9% refused** | 3,732; 3,859 | |
 
+The table's horizon is the version before the committed one, which also remembers refusals and discounts the block that a pause has interrupted. That one refused nothing in two runs
+of the pause, but at 70,000 a second it finalized 30,119 with a p99 of 7.7 s and a longest wait of 11.9 s.
+
 The higher count in the first pair is probably a cheaper mix of actions, because each action has its own queue. The horizon's longest wait there was 5.2 to 6.7 s in four runs of earlier versions.
-It fixed the burst's test. After a partition, its 50,000 pending calls were final in 2.1 s.
+It fixed the burst's test. After a partition, an earlier version's 50,000 pending calls were final in 2.1 s.
 
 ## What the model got wrong
 
@@ -46,7 +49,7 @@ The model passed every scenario, including hiccups of 2 to 5 s, well before a de
 | For about four blocks after a pause, the chain takes no more than is offered | That looks like a capacity equal to the load: 2 to 3% refused | A block counts in proportion to the backlog's growth. It removed the refusals on a quiet machine only |
 | A full fuel bucket doubles one block | The peak delayed the first refusal: up to 6.7 s | A decay of 3/4 instead of 7/8: 5.0 s |
 | A follower that lags sees no block leave a call | It never measured a rate | Late blocks count as saturated |
-| The API's refusal budget sheds whole connections, which empties the pool for a moment | The assumed rate returned, and the pool refilled to over ten real blocks, about every 10 s | The last version remembers a refusal for 8 blocks. It fails two of the model's tests |
+| The API's refusal budget sheds whole connections, which empties the pool for a moment | The assumed rate returned, and the pool refilled to over ten real blocks, about every 10 s | The last version remembers a refusal for 8 blocks. Waits stayed long, and two unit tests fail |
 | A flood takes the producers' processors, so blocks shrink to a third | It looked like a hiccup, whose small blocks count less | None |
 
 The last row is the real conflict: for two seconds, a hiccup and a flood both show small blocks and a growing pool. The model has a fixed capacity, so it could not show that.
