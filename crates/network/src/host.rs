@@ -21,6 +21,8 @@ pub struct LocalStatus {
     pub is_producer: bool,
     /// How late a producer gets blocks, which it reports as the delay of its path.
     pub quorum_delay: Duration,
+    /// Whether it sends its votes and chunks to other regions, in datagrams that a full queue drops.
+    pub has_distant_peers: bool,
 }
 
 /// The verified content of a snapshot manifest.

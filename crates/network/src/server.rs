@@ -43,10 +43,10 @@ pub(crate) async fn accept_connections<E: Runtime>(
     let limits = shared.config.limits;
     let connections = FairPool::new(limits.max_inbound_connections);
     let server = Arc::new(Server {
+        recent_queue: ServingQueue::new(&limits),
+        bulk_queue: ServingQueue::new(&limits).with_pacing(shared.local.clone()),
         shared,
         host,
-        recent_queue: ServingQueue::new(&limits),
-        bulk_queue: ServingQueue::new(&limits),
     });
     loop {
         let Ok((source, sink, stream)) = listener.accept().await else {

@@ -8,15 +8,15 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use meterchain_storage::HistoryStore;
 use meterchain_types::LocalFault;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::{Mutex, Semaphore, watch};
 
-use crate::NetworkLimits;
-use crate::connection::FrameWriter;
+use crate::connection::{FRAGMENT_BYTES, FrameWriter};
 use crate::error::PeerError;
 use crate::fair_pool::{FairPool, Lease};
 use crate::message::{Message, create_blocks_frame};
 use crate::peer::RESPONSE_TIMEOUT;
 use crate::runtime::Runtime;
+use crate::{LocalStatus, NetworkLimits};
 
 /// A response ends at the first certificate after this many bytes or blocks.
 const MAX_RESPONSE_BYTES: usize = 2 << 20;
@@ -25,10 +25,15 @@ pub(super) const MAX_RESPONSE_BLOCKS: u64 = 256;
 const PENDING_REQUESTS_PER_THREAD: usize = 16;
 /// No response is produced while this many bytes of earlier ones are unsent, for each thread.
 const UNSENT_BYTES_PER_THREAD: usize = 32 << 20;
+/// The rate of the minimum hardware's link. A producer with distant peers sends bulk data evenly at this
+/// rate, since TCP would fill its uplink's queue, which then drops the datagrams of live blocks.
+const PACED_BYTES_PER_SECOND: u64 = 12_500_000;
 
 /// Produces a few responses at a time, at a limited byte rate. Hosts take turns.
 pub(crate) struct ServingQueue {
     bytes_per_second: u64,
+    /// Set for a queue whose responses yield to the live traffic.
+    local: Option<watch::Receiver<LocalStatus>>,
     pending_requests: FairPool,
     unsent_bytes: FairPool,
     /// Only the request that holds its host's lock waits for `threads`.
@@ -43,6 +48,7 @@ impl ServingQueue {
         let thread_count = limits.serving_thread_count;
         Self {
             bytes_per_second: limits.serving_bytes_per_second.max(1),
+            local: None,
             pending_requests: FairPool::new(
                 PENDING_REQUESTS_PER_THREAD.saturating_mul(thread_count),
             ),
@@ -51,6 +57,25 @@ impl ServingQueue {
             threads: Semaphore::new(thread_count),
             ready_time: parking_lot::Mutex::new(SystemTime::UNIX_EPOCH),
         }
+    }
+
+    /// Paces the responses while `local` has distant peers.
+    pub(crate) fn with_pacing(mut self, local: watch::Receiver<LocalStatus>) -> Self {
+        self.local = Some(local);
+        self
+    }
+
+    fn is_paced(&self) -> bool {
+        (self.local.as_ref()).is_some_and(|local| local.borrow().has_distant_peers)
+    }
+
+    /// Returns the time that `byte_count` bytes take of the rate.
+    fn compute_share(&self, byte_count: usize) -> Duration {
+        let rate = match self.is_paced() {
+            true => self.bytes_per_second.min(PACED_BYTES_PER_SECOND),
+            false => self.bytes_per_second,
+        };
+        Duration::from_secs_f64(byte_count as f64 / rate as f64)
     }
 
     /// Sends the frame that `response` yields, or `Declined` if it yields none or there is no room.
@@ -64,7 +89,7 @@ impl ServingQueue {
         match self.produce_response(context, host, response).await {
             Some((frame, lease)) => {
                 lease
-                    .run_until_revoked(writer.write_frame(context, frame))
+                    .run_until_revoked(self.write_response(context, writer, frame))
                     .await?
             }
             None => {
@@ -73,6 +98,20 @@ impl ServingQueue {
                     .await
             }
         }
+    }
+
+    async fn write_response<E: Runtime>(
+        &self,
+        context: &E,
+        writer: &mut FrameWriter<E>,
+        mut frame: Bytes,
+    ) -> Result<(), PeerError> {
+        while self.is_paced() && frame.len() > FRAGMENT_BYTES {
+            let pause = context.sleep(self.compute_share(FRAGMENT_BYTES));
+            (writer.write_frame(context, frame.split_to(FRAGMENT_BYTES))).await?;
+            pause.await;
+        }
+        writer.write_frame(context, frame).await
     }
 
     async fn produce_response(
@@ -100,7 +139,7 @@ impl ServingQueue {
         let frame = response.await?;
         lease.set_weight(frame.len());
         lease.record_progress(context.current());
-        let share = Duration::from_secs_f64(frame.len() as f64 / self.bytes_per_second as f64);
+        let share = self.compute_share(frame.len());
         let mut ready_time = self.ready_time.lock();
         *ready_time = ready_time.max(start_time).checked_add(share)?;
         Some((frame, lease))

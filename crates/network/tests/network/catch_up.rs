@@ -136,6 +136,26 @@ fn serving_rate_is_limited_and_the_estimate_holds() {
     run_simulation(async |cluster| check_rate_limited_catch_up(cluster, 1).await);
 }
 
+/// 50 MiB take 4 s at the paced rate.
+#[test]
+fn producer_with_distant_peers_paces_its_responses() {
+    for has_distant_peers in [false, true] {
+        run_simulation(async move |mut cluster| {
+            cluster.chain.lock().payload_bytes = 256 << 10;
+            cluster.extend_chain(200);
+            cluster.chain.lock().payload_bytes = 0;
+            cluster.add_producers(1).await;
+            let local = &cluster.nodes[0].host.local;
+            local.send_modify(|local| local.has_distant_peers = has_distant_peers);
+            cluster.add_followers(1).await;
+            cluster.context.sleep(Duration::from_secs(3)).await;
+            assert_eq!(cluster.is_converged(), !has_distant_peers);
+            cluster.context.sleep(Duration::from_secs(4)).await;
+            assert!(cluster.is_converged());
+        });
+    }
+}
+
 #[test]
 fn rates_of_several_peers_add_up() {
     run_simulation(async |cluster| check_rate_limited_catch_up(cluster, 3).await);

@@ -78,6 +78,10 @@ impl StatusPublisher {
             (self.history).set_packing_deferred(has_unapplied_block || verdict.is_lagging);
             is_ready = verdict.is_ready;
             (status.is_ready, status.quorum_delay) = (is_ready, verdict.reported_delay);
+            status.has_distant_peers = (self.mesh.as_ref()).is_some_and(|mesh| {
+                let regions = mesh.sender.get_links().get_regions();
+                (mesh.list_peers(&status.epoch).iter()).any(|peer| !regions.is_near(peer))
+            });
             self.local_status.send_if_modified(|previous| {
                 let is_modified =
                     (previous.header.height, previous.is_ready) != (status.header.height, is_ready);
@@ -151,6 +155,7 @@ pub(crate) fn create_local_status(
         state_bytes: state.state.get_summary().byte_count as u64,
         is_ready: false,
         quorum_delay: Duration::ZERO,
+        has_distant_peers: false,
         is_producer: producer_key.is_some_and(|key| state.epoch.find_producer(&key).is_some()),
     }
 }
