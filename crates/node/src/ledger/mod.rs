@@ -467,6 +467,19 @@ impl Ledger {
             let is_abandoned =
                 (task.awaiting_round).map(|round| self.views.watch_replay(round, clock));
             let is_cancelled = || is_abandoned.as_ref().is_some_and(|check| check());
+            // The engine is about to ask for this block's vote, or for its parent's.
+            let (round, entered) = (
+                Round::of_header(header),
+                self.fork_choice.get_entered_round(),
+            );
+            if round.epoch == entered.epoch
+                && [header.view, header.parent_view].contains(&entered.view)
+                && self.services.mesh.is_some()
+                && (self.replays).replay_sealed_step(&block_id, &task.parent, &is_cancelled)?
+            {
+                self.services.feedback.record_parent_replay(round);
+                return Ok(());
+            }
             (self.replays).replay_block(&task.block, &task.parent, &is_cancelled)?
         };
         match result {

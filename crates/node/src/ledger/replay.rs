@@ -169,7 +169,6 @@ impl Replays {
 
     /// Replays one step of the sealed stream of `block_id`, unless that would be its last. Returns
     /// whether it did. A stream that fails or is cancelled is dropped.
-    #[expect(dead_code, reason = "the ledger still replays a sealed block at once")]
     pub fn replay_sealed_step(
         &mut self,
         block_id: &Hash,

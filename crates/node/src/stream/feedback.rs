@@ -113,15 +113,20 @@ impl StreamFeedback {
 
     /// Records that this node has replayed `entry_count` entries of another leader's stream.
     pub fn record_replay(&self, mesh: &Mesh, leader: Name, round: Round, entry_count: usize) {
+        self.record_parent_replay(round);
+        self.update_meter(mesh, leader, round, |meter, now| {
+            meter.record_replay(entry_count as u64, now)
+        });
+    }
+
+    /// Records that the streams after `round` have waited for its block until now.
+    pub fn record_parent_replay(&self, round: Round) {
         let now = self.timers.get_uptime();
         for (other_round, meter) in self.meters.lock().values_mut() {
             if *other_round > round {
                 meter.record_parent_replay(now);
             }
         }
-        self.update_meter(mesh, leader, round, |meter, now| {
-            meter.record_replay(entry_count as u64, now)
-        });
     }
 
     /// Sends the report that `update` returns, if `leader` has requested reports.

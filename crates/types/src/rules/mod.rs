@@ -29,6 +29,8 @@ pub struct Rules {
     pub keeps_producer_order: bool,
     /// Whether a substitute leads the views of a producer that has missed its turns.
     pub has_substitutes: bool,
+    /// Whether a producer votes to notarize a block before its replay has ended.
+    pub has_early_votes: bool,
     /// Whether a recorded time below that of an earlier transaction makes the block invalid.
     pub has_ordered_times: bool,
     /// The tree behind the state root.
@@ -102,6 +104,7 @@ impl Rules {
         scheduled_calls: None,
         keeps_producer_order: false,
         has_substitutes: false,
+        has_early_votes: false,
         has_ordered_times: false,
         commitment: Commitment::Hashed,
         has_receipt_tree: false,
@@ -140,6 +143,7 @@ impl Rules {
         scheduled_calls: None,
         keeps_producer_order: false,
         has_substitutes: false,
+        has_early_votes: false,
         has_ordered_times: false,
         commitment: Commitment::Ordered,
         has_receipt_tree: false,
@@ -210,6 +214,7 @@ impl Rules {
         has_incarnations: true,
         has_deferred_draws: true,
         has_substitutes: true,
+        has_early_votes: true,
         has_slot_in_resumed_seed: false,
         has_ordered_times: true,
         has_receipt_tree: true,

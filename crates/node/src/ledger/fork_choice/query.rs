@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use meterchain_consensus::ViewContext;
 use meterchain_platform::{NodeEvent, emit_event};
+use meterchain_types::SignedHeader;
 use meterchain_types::timing::{EARLY_VOTE_TIME, MAX_CLOCK_WAIT, get_time_until_slot};
-use meterchain_types::{Rules, SignedHeader};
 
 use super::tree::{BlockTree, Verdict};
 use crate::mailbox::{Query, QueryKind};
@@ -81,7 +81,8 @@ pub(super) fn evaluate_query(
 fn can_vote_early(header: &SignedHeader, tree: &BlockTree) -> bool {
     (tree.get_node(&header.id())).is_none_or(|node| matches!(node.verdict, Verdict::Pending))
         && (tree.get_state(&header.parent_id))
-            .is_some_and(|parent| parent.epoch.protocol_version >= Rules::V5.version)
+            .and_then(|parent| parent.epoch.get_rules().ok())
+            .is_some_and(|rules| rules.has_early_votes)
 }
 
 fn is_built_for(header: &SignedHeader, view: &ViewContext) -> bool {
