@@ -4,10 +4,10 @@ use std::fmt;
 use std::sync::Arc;
 
 use meterchain_metering::window::{WindowOverflow, compute_usage, find_retry_slot};
-use meterchain_state::{ScanOrder, State, StateReader};
+use meterchain_state::State;
 use meterchain_types::{
-    Account, EpochConfig, LeaderSchedule, LocalFault, Name, PlayerKey, Refusal, SignedHeader,
-    SignedTransaction, Transaction, state_key,
+    Account, EpochConfig, LeaderSchedule, LocalFault, Name, Refusal, SignedHeader,
+    SignedTransaction, Transaction,
 };
 
 use crate::abi_check::find_abi_mismatch;
@@ -139,21 +139,6 @@ impl ChainState {
                 .and_then(|call| call.action)
                 .unwrap_or(transaction.action),
         })
-    }
-
-    /// Returns the first `limit` accounts that have `public_key` as a full key, shortest name first.
-    pub fn list_key_holders(
-        &self,
-        public_key: &PlayerKey,
-        limit: usize,
-    ) -> Result<Vec<Name>, LocalFault> {
-        let prefix = state_key::key_holder_prefix(public_key);
-        let entries = self
-            .state
-            .scan_in_order(ScanOrder::Ascending, &prefix, None, limit)?;
-        (entries.iter())
-            .map(|(key, _)| records::decode_record(key, &key[prefix.len()..]))
-            .collect()
     }
 
     /// Returns how much of its allowance with `sponsor` the account `player` has left.

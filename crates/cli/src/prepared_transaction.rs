@@ -7,9 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use meterchain_crypto::{SecretKey, verify_signature};
 use meterchain_types::{
-    AbiFingerprint, AccountKey, Authorization, Hash, MAX_LIFETIME_SLOTS, Name, PublicKey,
-    SLOT_DURATION_US, Signature, SignedTransaction, SystemAction, SystemRequest, Transaction,
-    TransactionOptions, Version,
+    AbiFingerprint, AccountKey, Authorization, Hash, LeadingCall, MAX_LIFETIME_SLOTS, Name,
+    PublicKey, SLOT_DURATION_US, Signature, SignedTransaction, SystemAction, SystemRequest,
+    Transaction, TransactionOptions, Version,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -34,6 +34,8 @@ struct Document {
     version: Version<1>,
     chain_id: Hash,
     sender: Name,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    leading_calls: Vec<CallDocument>,
     contract: Name,
     action: Name,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -58,6 +60,19 @@ struct Document {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     allowed_changes: Vec<Change>,
     signatures: BTreeMap<PublicKey, Signature>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct CallDocument(#[serde(with = "CallFields")] LeadingCall);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "LeadingCall", deny_unknown_fields)]
+struct CallFields {
+    contract: Name,
+    action: Name,
+    #[serde(rename = "args_hex", with = "hex")]
+    args: Vec<u8>,
+    abi_fingerprint: Option<AbiFingerprint>,
 }
 
 /// A transaction with the valid signatures collected so far.
@@ -150,6 +165,16 @@ impl PreparedTransaction {
             ..
         } = document;
         let args = document.args.clone().unwrap_or(json!(document.args_hex));
+        let leading_calls: String = (self.body.options.leading_calls.iter())
+            .map(|call| {
+                format!(
+                    "{}.{} with \"{}\", then ",
+                    call.contract,
+                    call.action,
+                    hex::encode(&call.args)
+                )
+            })
+            .collect();
         let signers: String = self
             .signatures
             .keys()
@@ -160,7 +185,7 @@ impl PreparedTransaction {
             .collect();
         output.print_result(
             &json!({ "id": id, "valid_from": valid_from, "valid_until": valid_until, "transaction": document }),
-            format_args!("transaction {id}\non chain {chain_id}\nvalid from {valid_from} until {valid_until}\n{sender} calls {contract}.{action} with {args:#}{expected_state}\nsignatures: {}{signers}", self.signatures.len()),
+            format_args!("transaction {id}\non chain {chain_id}\nvalid from {valid_from} until {valid_until}\n{sender} calls {leading_calls}{contract}.{action} with {args:#}{expected_state}\nsignatures: {}{signers}", self.signatures.len()),
         )
     }
 
@@ -274,6 +299,14 @@ impl PreparedTransaction {
             version: Version,
             chain_id: self.chain_id,
             sender,
+            leading_calls: self
+                .body
+                .options
+                .leading_calls
+                .iter()
+                .cloned()
+                .map(CallDocument)
+                .collect(),
             contract,
             action,
             args,
@@ -305,6 +338,7 @@ impl PreparedTransaction {
             sponsor,
             abi_fingerprint,
             incarnation,
+            leading_calls,
             replaced_state,
             is_forced,
             allowed_changes,
@@ -327,12 +361,14 @@ impl PreparedTransaction {
             expiry_slot,
             salt,
             options: TransactionOptions {
+                draw: None,
                 sponsor,
                 abi_fingerprint,
                 incarnation,
-                ..Default::default()
+                leading_calls: leading_calls.into_iter().map(|call| call.0).collect(),
             },
         };
+        body.check_calls().map_err(anyhow::Error::msg)?;
         for (public_key, signature) in &signatures {
             ensure!(
                 verify_signature(

@@ -56,6 +56,21 @@ fn describe_result(result: &TransactionResult) -> anyhow::Result<String> {
         .map_or_else(|| Ok(result.status.to_string()), describe_receipt)
 }
 
+/// Returns the calls of a receipt's transaction, in order. The last is the receipt itself.
+pub fn iter_calls(receipt: &Value) -> impl Iterator<Item = &Value> {
+    (receipt["leading_calls"].as_array().into_iter().flatten()).chain([receipt])
+}
+
+/// Returns `contract.action` for each call of a receipt's transaction.
+pub fn list_call_names(receipt: &Value) -> Vec<String> {
+    let format_name = |call: &Value| {
+        let [contract, action] =
+            ["contract", "action"].map(|field| call[field].as_str().unwrap_or_default());
+        format!("{contract}.{action}")
+    };
+    iter_calls(receipt).map(format_name).collect()
+}
+
 /// Returns a receipt's outcome, bill, return value and events as lines of text.
 pub fn describe_receipt(receipt: &Value) -> anyhow::Result<String> {
     let ReceiptSummary { height, cpu_us, .. } = ReceiptSummary::deserialize(receipt)?;
@@ -64,12 +79,14 @@ pub fn describe_receipt(receipt: &Value) -> anyhow::Result<String> {
         receipt["outcome"].as_str().unwrap_or_default(),
         receipt["charged_us"]
     )];
-    lines.extend(
-        receipt
-            .get("return_value")
-            .filter(|value| !value.is_null())
-            .map(|value| format!("returned {value}")),
-    );
+    let names = list_call_names(receipt);
+    for (call, name) in iter_calls(receipt).zip(&names) {
+        match &call["return_value"] {
+            Value::Null => {}
+            value if names.len() > 1 => lines.push(format!("{name} returned {value}")),
+            value => lines.push(format!("returned {value}")),
+        }
+    }
     lines.extend(
         receipt["events"]
             .as_array()
@@ -101,6 +118,12 @@ pub fn describe_error(receipt: &Value) -> Option<String> {
         Value::Null => code.to_owned(),
         details => format!("{code} {details}"),
     };
+    if let Some(index) = receipt["failed_call_index"].as_u64() {
+        text += &format!(
+            " in call {index}, {}",
+            list_call_names(receipt).get(index as usize)?
+        );
+    }
     if let Some(entry) = receipt["logs"].as_array().and_then(|logs| logs.last()) {
         // The JSON form escapes control characters.
         text += &format!(" after the message {}", entry["message"]);

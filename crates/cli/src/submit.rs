@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use meterchain_client::{Client, DEFAULT_LIFETIME_SLOTS, Simulation, encode_transaction};
 use meterchain_types::{
-    Authorization, KeyScheme, Name, SignedTransaction, SystemAction, Transaction,
+    Authorization, KeyScheme, LeadingCall, Name, SignedTransaction, SystemAction, Transaction,
     TransactionOptions,
 };
 use serde::Deserialize;
@@ -19,7 +19,7 @@ use crate::preflight::replaced_state::{
 };
 use crate::preflight::{Overrides, check_call};
 use crate::prepared_transaction::PreparedTransaction;
-use crate::receipt::{describe_error, submit_transaction};
+use crate::receipt::{describe_error, list_call_names, submit_transaction};
 use crate::time::FutureTime;
 
 /// An action with encoded arguments.
@@ -41,6 +41,33 @@ impl Call {
             args: action.encode_args(),
             options: TransactionOptions::default(),
         }
+    }
+
+    /// Fails unless `calls` can form one transaction on the chain of `client`.
+    pub fn from_calls(
+        sender: Name,
+        sponsor: Option<Name>,
+        mut calls: Vec<LeadingCall>,
+        client: &Client,
+    ) -> anyhow::Result<Self> {
+        let last = calls.pop().context("expected a call")?;
+        let call = Self {
+            sender,
+            contract: last.contract,
+            action: last.action,
+            args: last.args,
+            options: TransactionOptions {
+                draw: None,
+                sponsor,
+                abi_fingerprint: last.abi_fingerprint,
+                incarnation: None,
+                leading_calls: calls.into(),
+            },
+        };
+        if !call.options.leading_calls.is_empty() {
+            (call.to_transaction(client, 0, 0).check_calls()).map_err(anyhow::Error::msg)?;
+        }
+        Ok(call)
     }
 
     pub fn from_transaction(transaction: &Transaction) -> Self {
@@ -101,9 +128,8 @@ impl Call {
         let response: Value = self.simulate(client).await?;
         match describe_error(&response) {
             Some(error) => bail!(
-                "{}.{} by {} fails in a simulation with {error}; nothing was sent",
-                self.contract,
-                self.action,
+                "{} by {} fails in a simulation with {error}; nothing was sent",
+                list_call_names(&response).join(" + "),
                 self.sender
             ),
             None => Ok(Simulation::deserialize(&response)?.suggested_max_cpu_us),

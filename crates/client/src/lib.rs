@@ -5,6 +5,7 @@ mod calls;
 mod client;
 mod consistency;
 mod error;
+mod keys;
 mod models;
 mod node_client;
 mod node_url;

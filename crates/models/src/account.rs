@@ -134,6 +134,22 @@ pub struct TopicHistory {
     pub transactions: Vec<HistoryEntry>,
 }
 
+/// The response of `GET /v1/keys/{public_key}/accounts`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct KeyHolders {
+    /// The final height.
+    pub height: u64,
+    /// The accounts that have the key as a full key. Any account can add a key without its owner's consent.
+    #[schema(value_type = Vec<schema::Name>)]
+    pub accounts: Vec<Name>,
+    /// The `cursor` of the next page. Null on the last page.
+    #[schema(value_type = Option<schema::Name>, required)]
+    pub next_cursor: Option<Name>,
+    /// With `proof=true`, the proof of each account's entry in the index.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub proofs: Vec<Proof>,
+}
+
 /// The response of `GET /v1/accounts/{name}/totals`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct AccountTotals {
@@ -151,7 +167,7 @@ pub struct AccountTotals {
     pub totals: Vec<ActionTotal>,
 }
 
-/// The totals of the transactions that an account sent or sponsored, and that call one action.
+/// The totals of the transactions that an account sent or sponsored, and whose last call is one action.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ActionTotal {
     /// The contract.

@@ -92,7 +92,7 @@ pub struct Receipt {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub incarnation: Option<u32>,
-    /// The called contract.
+    /// The called contract. With `leading_calls`, this, `action`, `args` and `return_value` describe the last call.
     #[schema(value_type = schema::Name)]
     pub contract: Name,
     /// The called action.
@@ -134,6 +134,41 @@ pub struct Receipt {
     /// Every call after a draw, from protocol version 3 on. Absent if there is none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub calls: Vec<CallReceipt>,
+    /// The calls that precede the last one. Absent if the transaction has one call.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leading_calls: Vec<LeadingCall>,
+    /// Which of several calls caused `error_code`: an index into `leading_calls`, or their number for
+    /// the last call. Absent if the transaction as a whole did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub failed_call_index: Option<u8>,
+}
+
+/// A call that precedes the last one of its transaction, whose outcome it shares.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LeadingCall {
+    /// The called contract.
+    #[schema(value_type = schema::Name)]
+    pub contract: Name,
+    /// The called action.
+    #[schema(value_type = schema::Name)]
+    pub action: Name,
+    /// The arguments. Null if `args_hex` is present.
+    #[schema(value_type = Value, required)]
+    pub args: Option<JsonText>,
+    /// The bytes of arguments that do not match the ABI.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = schema::Hex, required = false)]
+    pub args_hex: Option<String>,
+    /// The return value. Null if there is none, or if `return_value_hex` is present.
+    #[schema(value_type = Value, required)]
+    pub return_value: Option<JsonText>,
+    /// The bytes of a return value that does not match the ABI.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = schema::Hex, required = false)]
+    pub return_value_hex: Option<String>,
+    /// The number of its entries in the receipt's `events`, which are in the order of the calls.
+    pub event_count: u16,
 }
 
 /// A call after a draw that failed. It wrote nothing, and from protocol version 3 on it stays owed.

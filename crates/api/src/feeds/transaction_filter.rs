@@ -13,7 +13,7 @@ const MAX_FEW_CANDIDATES: usize = 16;
 /// Selects the transactions that match every field that is set.
 pub struct TransactionFilter {
     pub sender: Option<Name>,
-    /// The called contract, or one that emitted an event. With `event` or `topic`, the emitting one.
+    /// A called contract, or one that emitted an event. With `event` or `topic`, the emitting one.
     pub contract: Option<Name>,
     pub action: Option<Name>,
     pub event: Option<Name>,
@@ -79,11 +79,15 @@ impl TransactionFilter {
         let matches =
             |expected: Option<Name>, actual: Name| expected.is_none_or(|name| name == actual);
         let entry = &block.block.entries[index];
-        let call = &entry.transaction;
-        if !matches(self.sender, call.sender) || !matches(self.action, call.action) {
+        let mut calls =
+            (entry.transaction.iter_calls()).filter(|call| matches(self.action, *call.action));
+        if !matches(self.sender, entry.transaction.sender) || calls.clone().next().is_none() {
             return Ok(false);
         }
-        if self.event.is_none() && self.topic.is_none() && matches(self.contract, call.contract) {
+        if self.event.is_none()
+            && self.topic.is_none()
+            && calls.any(|call| matches(self.contract, *call.contract))
+        {
             return Ok(true);
         }
         for event in &entry.receipt.events {

@@ -41,6 +41,7 @@ fn classify_route(path: &str, query: &str) -> Route {
         "/v1/chain"
         | "/v1/epochs/{epoch}"
         | "/v1/accounts/{name}"
+        | "/v1/keys/{public_key}/accounts"
         | "/v1/contracts/{name}"
         | "/v1/contracts/{name}/abi"
         | "/v1/contracts/{name}/tables/{table}/rows"

@@ -215,7 +215,17 @@ pub fn estimate_entry_bytes(
     let call_bytes: usize = (receipt.calls.iter())
         .map(|receipt| ENTRY_OVERHEAD_BYTES + receipt.call.args.len())
         .sum();
+    let leading_bytes: usize = (transaction.options.leading_calls.iter())
+        .map(|call| ENTRY_OVERHEAD_BYTES + 2 * call.args.len())
+        .chain(
+            receipt
+                .leading_results
+                .iter()
+                .map(|result| result.return_value.len()),
+        )
+        .sum();
     2 * transaction.args.len()
+        + leading_bytes
         + call_bytes
         + receipt.return_value.len()
         + size_of_val(&receipt.inputs[..])

@@ -82,10 +82,11 @@ impl Postings {
         for (entry, index) in block.entries.iter().zip(0..) {
             let mut add_value =
                 |value: &str| pairs.push((FilterKey::new(field, value).hash, index));
+            let calls = entry.transaction.iter_calls();
             match field {
                 FilterField::Sender => add_value(entry.transaction.sender.as_str()),
-                FilterField::Action => add_value(entry.transaction.action.as_str()),
-                FilterField::Contract => add_value(entry.transaction.contract.as_str()),
+                FilterField::Action => calls.for_each(|call| add_value(call.action.as_str())),
+                FilterField::Contract => calls.for_each(|call| add_value(call.contract.as_str())),
                 FilterField::Event | FilterField::Topic => {}
             }
             for event in &entry.receipt.events {

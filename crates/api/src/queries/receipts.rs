@@ -7,8 +7,8 @@ use meterchain_models::{
 };
 use meterchain_storage::BlockTotals;
 use meterchain_types::{
-    Block, BlockEntry, CallId, DeferredCall, ErrorCode, Event, Input, Name, SignedHeader,
-    SystemRequest,
+    Block, BlockEntry, CallId, DeferredCall, ErrorCode, Event, Input, LeadingCall, Name,
+    SignedHeader, SystemRequest,
 };
 use serde_json::value::{RawValue, to_raw_value};
 
@@ -148,10 +148,8 @@ impl<'a> ReceiptDecoder<'a> {
         } else {
             self.decode_bytes(abi.as_deref(), action, &transaction.args, Abi::write_args)
         };
-        let (return_value, return_value_hex) = match &receipt.return_value[..] {
-            [] => (None, None),
-            bytes => self.decode_bytes(abi.as_deref(), action, bytes, Abi::write_return_value),
-        };
+        let (return_value, return_value_hex) =
+            self.decode_return_value(abi.as_deref(), action, &receipt.return_value);
         let final_entry = FinalEntry {
             height,
             slot,
@@ -183,6 +181,8 @@ impl<'a> ReceiptDecoder<'a> {
             return_value_hex,
             events: self.decode_events(&receipt.events, slot),
             calls,
+            leading_calls: self.decode_leading_calls(entry, slot),
+            failed_call_index: receipt.failed_call_index,
             error_details: receipt
                 .error_code
                 .and_then(|code| self.describe_error(code, slot)),
@@ -195,6 +195,44 @@ impl<'a> ReceiptDecoder<'a> {
             })),
             inputs: receipt.inputs.iter().map(describe_input).collect(),
         }
+    }
+
+    fn decode_return_value(
+        &mut self,
+        abi: Option<&Abi>,
+        action: Name,
+        bytes: &[u8],
+    ) -> (Option<JsonText>, Option<String>) {
+        match bytes {
+            [] => (None, None),
+            _ => self.decode_bytes(abi, action, bytes, Abi::write_return_value),
+        }
+    }
+
+    fn decode_leading_calls(&mut self, entry: &BlockEntry, slot: u64) -> Vec<models::LeadingCall> {
+        let decode_call = |(index, call): (usize, &LeadingCall)| {
+            let (abi, result) = (
+                self.find_abi(call.contract, slot),
+                entry.receipt.leading_results.get(index),
+            );
+            let (args, args_hex) =
+                self.decode_bytes(abi.as_deref(), call.action, &call.args, Abi::write_args);
+            let bytes = result.map_or(&[][..], |result| &result.return_value);
+            let (return_value, return_value_hex) =
+                self.decode_return_value(abi.as_deref(), call.action, bytes);
+            models::LeadingCall {
+                contract: call.contract,
+                action: call.action,
+                args,
+                args_hex,
+                return_value,
+                return_value_hex,
+                event_count: result.map_or(0, |result| result.event_count),
+            }
+        };
+        (entry.transaction.options.leading_calls.iter().enumerate())
+            .map(decode_call)
+            .collect()
     }
 
     /// Returns the receipt of the entry's call `index`, if it has that many calls after a draw.

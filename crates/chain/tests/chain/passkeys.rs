@@ -27,7 +27,8 @@ fn create_chain() -> (TestChain, SoftwarePasskey) {
 }
 
 fn list_holders(chain: &TestChain, public_key: &PlayerKey) -> Vec<String> {
-    let names = chain.head.list_key_holders(public_key, 10).unwrap();
+    let names =
+        meterchain_chain::list_key_holders(&chain.head.state, public_key, None, 10).unwrap();
     names.iter().map(ToString::to_string).collect()
 }
 

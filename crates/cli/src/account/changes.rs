@@ -1,15 +1,15 @@
 //! The account commands that send one system action.
 
 use meterchain_chain::{MAX_ACCOUNT_KEYS, validate_keys};
-use meterchain_crypto::derive_devnet_key;
+use meterchain_crypto::{SecretKey, derive_devnet_key};
 use meterchain_server::check_key_is_private;
 use meterchain_types::{
-    AccountKey, CallScope, KeyScope, Name, PlayerKey, ScopeEntry, SystemAction,
+    AccountKey, CallScope, KeyScope, Name, PlayerKey, Rules, ScopeEntry, SystemAction,
 };
 
 use crate::options::{Network, get_majority};
 use crate::output::Output;
-use crate::public_key::KeyText;
+use crate::public_key::{KeyText, generate_seed};
 use crate::submit::{Call, Checks, SubmitOptions};
 use crate::time::FutureTime;
 
@@ -59,6 +59,9 @@ pub struct Creation {
 
 #[derive(clap::Args)]
 pub struct Recovery {
+    /// The game's page; prints a link to it with which the player creates a passkey, in place of --public-key
+    #[arg(long, value_name = "URL", conflicts_with_all = ["public_keys", "threshold"])]
+    link: Option<String>,
     /// The account that signs
     #[arg(long, value_name = "NAME", default_value = "operator")]
     sender: Name,
@@ -140,6 +143,7 @@ impl ChangeCommand {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let submit = self.get_submit_options();
         let network = &submit.network.connect().await?;
+        let mut recovery_link = None;
         let (sender, action) = match &self {
             Self::Create(change) => (change.details.sender, change.to_action(network).await?),
             Self::SetAllowance(change) => (change.details.sender, change.to_action()?),
@@ -156,6 +160,11 @@ impl ChangeCommand {
             Self::RotateKeys(Change { name, details, .. }) => {
                 (*name, details.to_action(*name, network).await?)
             }
+            Self::Recover(Change { name, details, .. }) if let Some(page_url) = &details.link => {
+                let (action, link) = prepare_recovery_link(network, *name, page_url).await?;
+                recovery_link = Some(link);
+                (details.sender, action)
+            }
             Self::Recover(Change { name, details, .. }) => (
                 details.sender,
                 details.keys.to_action(*name, network).await?,
@@ -170,7 +179,11 @@ impl ChangeCommand {
         };
         submit
             .execute_call(network, call, Checks::default(), output)
-            .await
+            .await?;
+        recovery_link.map_or(Ok(()), |link| {
+            let text = format!("give this link only to the player; it controls the account until it is used\n{link}");
+            output.print_result(&serde_json::json!({ "link": link }), text)
+        })
     }
 
     fn get_submit_options(&self) -> &SubmitOptions {
@@ -186,6 +199,35 @@ impl ChangeCommand {
             | Self::Recover(Change { submit, .. }) => submit,
         }
     }
+}
+
+/// Returns the recovery of `account` to a new key, and the link that holds the key. The page at
+/// `page_url` replaces that key with a passkey. A browser sends no fragment to a server.
+async fn prepare_recovery_link(
+    network: &Network,
+    account: Name,
+    page_url: &str,
+) -> anyhow::Result<(SystemAction, String)> {
+    let version = network.client.get_chain().await?.protocol_version;
+    anyhow::ensure!(
+        account != Name::OPERATOR
+            && Rules::find(version).is_none_or(|rules| rules.passkeys.is_some()),
+        "--link needs a passkey, which neither the operator nor a protocol version before 5 has"
+    );
+    anyhow::ensure!(
+        page_url.starts_with("http") && !page_url.contains('#'),
+        "--link: expected the URL of the game's page without a fragment, such as https://game.example/game"
+    );
+    let seed = generate_seed(&mut rand::rng());
+    let action = SystemAction::SetKeys {
+        account,
+        keys: vec![AccountKey::full(SecretKey::from_seed(seed).public_key())],
+        threshold: 1,
+    };
+    Ok((
+        action,
+        format!("{page_url}#recover={account}:{}", hex::encode(seed)),
+    ))
 }
 
 impl Change<Creation> {

@@ -10,6 +10,7 @@ use serde_json::Value;
 use crate::history_range::{encode_query, resolve_range, wait_for_range_end};
 use crate::options::{Network, NetworkOptions};
 use crate::output::{Output, format_table};
+use crate::receipt::list_call_names;
 use crate::time::{PastTime, format_slot_time};
 
 #[derive(clap::Args)]
@@ -203,7 +204,7 @@ fn format_history_row(receipt: &Value) -> [String; 9] {
             .map(format_slot_time)
             .unwrap_or_default(),
         get_field("height"),
-        format!("{}.{}", get_field("contract"), get_field("action")),
+        list_call_names(receipt).join("+"),
         result,
         get_field("charged_us"),
         get_field("used_us_after"),

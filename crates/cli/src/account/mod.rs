@@ -11,6 +11,7 @@ use meterchain_types::Name;
 use crate::delegation::AccountRightsCommand;
 use crate::options::NetworkOptions;
 use crate::output::Output;
+use crate::public_key::KeyText;
 
 #[derive(clap::Subcommand)]
 pub enum AccountCommand {
@@ -21,6 +22,13 @@ pub enum AccountCommand {
         /// Also shows when a transaction with this max_cpu_us can be sent
         #[arg(long, value_name = "N")]
         required_us: Option<u64>,
+        #[command(flatten)]
+        network: NetworkOptions,
+    },
+    /// Lists the accounts that have a full key or a passkey
+    Find {
+        /// The key
+        public_key: KeyText,
         #[command(flatten)]
         network: NetworkOptions,
     },
@@ -44,6 +52,10 @@ impl AccountCommand {
                 required_us,
                 network,
             } => queries::show_account(&network.connect().await?, name, required_us, output).await,
+            Self::Find {
+                public_key,
+                network,
+            } => queries::find_accounts(&network.connect().await?, public_key, output).await,
             Self::History(options) => options.run(output).await,
             Self::Change(command) => command.run(output).await,
             Self::Rights(command) => command.run(output).await,

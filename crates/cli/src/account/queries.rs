@@ -3,7 +3,7 @@
 use meterchain_client::{AccountInfo, RoleInfo};
 use meterchain_types::{KeyScope, Name};
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::options::Network;
 use crate::output::Output;
@@ -31,6 +31,24 @@ fn describe_role(
         Vec::from_iter(names.into_iter().flatten()).join(", "),
         rights.actions_per_day
     )
+}
+
+pub async fn find_accounts(
+    network: &Network,
+    public_key: KeyText,
+    output: Output,
+) -> anyhow::Result<()> {
+    // A secret key must not reach a node's log.
+    let names = network
+        .client
+        .list_key_holders(&public_key.verify()?)
+        .await?;
+    anyhow::ensure!(
+        !names.is_empty(),
+        "no account has {public_key} as a full key"
+    );
+    let text = Vec::from_iter(names.iter().map(Name::as_str)).join("\n");
+    output.print_result(&network.mark_staleness(json!({ "accounts": names })), text)
 }
 
 pub async fn show_account(
@@ -101,6 +119,9 @@ pub async fn show_account(
     }));
     lines.push(format!("threshold  {threshold}"));
     lines.extend(keys.iter().map(|key| match &key.scope {
+        KeyScope::Full if key.public_key.is_passkey() => {
+            format!("passkey    {} full", KeyText::new(key.public_key))
+        }
         KeyScope::Full => format!("key        {} full", KeyText::new(key.public_key)),
         KeyScope::Session { calls, expiry_slot } => format!(
             "key        {} for {calls} until {}",

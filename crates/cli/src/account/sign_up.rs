@@ -1,4 +1,4 @@
-//! `account serve-sign-up`: creates an account for any player who sends a public key.
+//! `account serve-sign-up`: creates an account for any player who sends a public key or a passkey.
 
 mod count_log;
 
@@ -18,7 +18,7 @@ use meterchain_api::{TrustedProxy, find_client_address};
 use meterchain_client::{
     AccountInfo, Client, DEFAULT_LIFETIME_SLOTS, Simulation, TransactionResult, TransactionStatus,
 };
-use meterchain_types::{AccountKey, Hash, Name, PlayerKey, SystemAction};
+use meterchain_types::{AccountKey, Hash, Name, PlayerKey, Rules, SystemAction};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -34,7 +34,9 @@ use crate::runtime::run_until_interrupted;
 use crate::submit::Call;
 
 const MAX_REQUEST_BYTES: usize = 1024;
-/// An account's name has this many leading bytes of its key, so a repeated request finds it.
+/// Starts the name of an account whose player chose none.
+const GUEST_PREFIX: &str = "guest-";
+/// Such a name has this many leading bytes of its key, so a repeated request finds it.
 const NAME_KEY_BYTES: usize = 6;
 const LIMIT_PERIOD: Duration = Duration::from_secs(3600);
 /// By default an address may create this many accounts in a period, however few the role has left.
@@ -249,6 +251,22 @@ fn report_log_error(result: std::io::Result<()>) {
 #[serde(deny_unknown_fields)]
 struct SignUpRequest {
     public_key: PlayerKey,
+    name: Option<Name>,
+}
+
+impl SignUpRequest {
+    fn resolve_name(&self) -> Result<Name> {
+        let Some(name) = self.name else {
+            let digits = hex::encode(&self.public_key.id.0[..NAME_KEY_BYTES]);
+            return Ok(format!("{GUEST_PREFIX}{digits}").parse()?);
+        };
+        // It could take the name that another player's key derives.
+        ensure!(
+            !name.as_str().starts_with(GUEST_PREFIX) && name != Name::SYSTEM,
+            "A name cannot be system, or start with {GUEST_PREFIX}."
+        );
+        Ok(name)
+    }
 }
 
 #[derive(Serialize)]
@@ -259,7 +277,8 @@ struct SignUpResponse {
 }
 
 enum SignUpError {
-    InvalidKey(anyhow::Error),
+    InvalidRequest(anyhow::Error),
+    KeyInUse,
     NameInUse(Name),
     AddressLimit,
     RoleLimit,
@@ -275,7 +294,11 @@ impl<E: Into<anyhow::Error>> From<E> for SignUpError {
 impl IntoResponse for SignUpError {
     fn into_response(self) -> Response {
         match self {
-            Self::InvalidKey(error) => (StatusCode::BAD_REQUEST, error.to_string()),
+            Self::InvalidRequest(error) => (StatusCode::BAD_REQUEST, error.to_string()),
+            Self::KeyInUse => (
+                StatusCode::CONFLICT,
+                "An account has this key already. Sign in with it.".to_owned(),
+            ),
             Self::NameInUse(name) => (
                 StatusCode::CONFLICT,
                 format!("The account {name} exists with another key."),
@@ -420,10 +443,33 @@ impl Service {
         if let Some(response) = existing {
             return Ok(response);
         }
+        Self::check_key_is_new(&network, name, &key).await?;
         self.submit_creation(&network, name, key.clone(), address)
             .await?;
         let response = Self::find_account(&network, name, key).await?;
         Ok(response.with_context(|| format!("no node has the new account {name} yet"))?)
+    }
+
+    /// A key from a recovery must not lead its player to a second, empty account.
+    async fn check_key_is_new(
+        network: &Network,
+        name: Name,
+        key: &AccountKey,
+    ) -> Result<(), SignUpError> {
+        let rules = Rules::find(network.client.get_chain().await?.protocol_version)
+            .unwrap_or(Rules::LATEST);
+        if !key.exists_under(rules) {
+            return Err(SignUpError::InvalidRequest(anyhow!(
+                "Passkeys need protocol version 5."
+            )));
+        }
+        if rules.has_key_index {
+            let holders = network.client.list_key_holders(&key.public_key).await?;
+            if !holders.is_empty() && !holders.contains(&name) {
+                return Err(SignUpError::KeyInUse);
+            }
+        }
+        Ok(())
     }
 
     /// Succeeds also if an earlier transaction has created the account. No second one can create it again.
@@ -489,11 +535,13 @@ async fn create_account(
 ) -> Result<Json<SignUpResponse>, SignUpError> {
     let address = find_client_address(&service.trusted_proxies, peer.ip(), request.headers());
     let creation = async {
-        let Json(SignUpRequest { public_key }) = (Json::from_request(request, &()).await)
-            .map_err(|rejection| SignUpError::InvalidKey(anyhow!(rejection.body_text())))?;
-        check_point(&public_key).map_err(SignUpError::InvalidKey)?;
-        let name: Name =
-            format!("guest-{}", hex::encode(&public_key.id.0[..NAME_KEY_BYTES])).parse()?;
+        let Json(request) = (Json::<SignUpRequest>::from_request(request, &()).await)
+            .map_err(|rejection| SignUpError::InvalidRequest(anyhow!(rejection.body_text())))?;
+        let public_key = request.public_key;
+        check_point(&public_key).map_err(SignUpError::InvalidRequest)?;
+        let name = request
+            .resolve_name()
+            .map_err(SignUpError::InvalidRequest)?;
         let name_guard = service.lock_name(name).await;
         // The task outlives a request that is abandoned, as its transaction does.
         let task = tokio::spawn(async move {

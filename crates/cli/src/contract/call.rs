@@ -1,9 +1,11 @@
-//! `contract call`: sends or simulates one action with JSON arguments.
+//! `contract call`: sends or simulates one transaction whose calls have JSON arguments.
 
 use anyhow::{Context, Result, ensure};
 use meterchain_abi::ExactJson;
-use meterchain_types::{AbiFingerprint, Name, SystemAction, SystemRequest, TransactionOptions};
+use meterchain_types::{AbiFingerprint, LeadingCall, Name, SystemAction, SystemRequest};
+use serde_json::Value;
 
+use crate::options::Network;
 use crate::output::{Output, print_json};
 use crate::preflight::{Overrides, check_new_points};
 use crate::submit::{Call, Checks, SubmitOptions};
@@ -17,6 +19,9 @@ pub struct CallOptions {
     /// The arguments, as a JSON object
     #[arg(default_value = "{}")]
     args: String,
+    /// A further call of the same transaction; repeat it for up to 8 calls, of which only the last may draw
+    #[arg(long, num_args = 3, value_names = ["CONTRACT", "ACTION", "ARGS"])]
+    then: Vec<String>,
     /// The account that signs, and pays unless there is a sponsor
     #[arg(long, value_name = "NAME")]
     sender: Name,
@@ -30,20 +35,23 @@ pub struct CallOptions {
     submit: SubmitOptions,
 }
 
+fn parse_args(text: &str) -> Result<Value> {
+    let ExactJson(args) = serde_json::from_str(text)
+        .context(r#"the arguments are not JSON, such as '{"amount": 5}'"#)?;
+    Ok(args)
+}
+
 impl CallOptions {
-    pub async fn run(self, output: Output) -> Result<()> {
-        let Self {
-            contract,
-            action,
-            sender,
-            ..
-        } = self;
-        let ExactJson(args) = serde_json::from_str(&self.args)
-            .context(r#"the arguments are not JSON, such as '{"amount": 5}'"#)?;
-        let network = self.submit.network.connect().await?;
+    async fn encode_call(
+        &self,
+        network: &Network,
+        contract: Name,
+        action: Name,
+        args: &Value,
+    ) -> Result<LeadingCall> {
         let mut abi_fingerprint = None;
         let args = if contract == Name::SYSTEM {
-            let request = SystemRequest::from_json(action.as_str(), &args)?;
+            let request = SystemRequest::from_json(action.as_str(), args)?;
             check_new_points(&request.action)?;
             ensure!(
                 self.simulate
@@ -64,21 +72,27 @@ impl CallOptions {
                     abi.get_action(action.as_str())?.compute_fingerprint(),
                 ));
             }
-            abi.encode_args(action.as_str(), &args)?
+            abi.encode_args(action.as_str(), args)?
         };
-        let call = Call {
-            sender,
+        Ok(LeadingCall {
             contract,
             action,
             args,
-            options: TransactionOptions {
-                draw: None,
-                sponsor: self.sponsor,
-                abi_fingerprint,
-                incarnation: None,
-                leading_calls: Box::default(),
-            },
-        };
+            abi_fingerprint,
+        })
+    }
+
+    pub async fn run(self, output: Output) -> Result<()> {
+        let mut requests = vec![(self.contract, self.action, parse_args(&self.args)?)];
+        for [contract, action, args] in self.then.as_chunks().0 {
+            requests.push((contract.parse()?, action.parse()?, parse_args(args)?));
+        }
+        let network = self.submit.network.connect().await?;
+        let mut calls = Vec::new();
+        for (contract, action, args) in requests {
+            calls.push(self.encode_call(&network, contract, action, &args).await?);
+        }
+        let call = Call::from_calls(self.sender, self.sponsor, calls, &network.client)?;
         if self.simulate {
             return print_json(&network.mark_staleness(call.simulate(&network.client).await?));
         }

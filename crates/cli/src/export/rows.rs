@@ -10,6 +10,7 @@ use super::receipts::{decode_receipt, extract_settled_call, is_settlement, is_tr
 use super::spool::ColumnType::{self, Text, Time, Unsigned};
 use super::spool::RowBatch;
 use crate::options::Network;
+use crate::receipt::iter_calls;
 
 const RECEIPTS_PER_BATCH: usize = 512;
 
@@ -30,6 +31,7 @@ const RECEIPT_COLUMNS: &[(&str, ColumnType)] = &[
     ("sponsor", Text),
     ("failed_call_count", Unsigned),
     ("incarnation", Unsigned),
+    ("call_index", Unsigned),
 ];
 
 const EVENT_COLUMNS: &[(&str, ColumnType)] = &[
@@ -175,7 +177,7 @@ impl RowFilter {
         }
     }
 
-    /// Returns the selected events of `receipt`, or itself and its calls after a draw.
+    /// Returns the selected events of `receipt`, or a row for each of its calls and of those after a draw.
     fn select_items<'a>(&self, subject: Subject, receipt: &'a Value) -> Vec<&'a Value> {
         let is_equal = |expected: Option<Name>, actual: &Value| {
             expected.is_none_or(|name| *actual == name.as_str())
@@ -189,30 +191,33 @@ impl RowFilter {
         let has_action = |item: &Value| is_equal(self.action, &item["action"]);
         let has_contract = |item: &Value| is_equal(self.contract, &item["contract"]);
         match (subject, &self.topic) {
-            (_, Some(_)) if !has_action(receipt) => Vec::new(),
+            (_, Some(_)) if !iter_calls(receipt).any(has_action) => Vec::new(),
             (Subject::Receipts, Some(_)) => {
-                Vec::from_iter([receipt].into_iter().chain(list_field("calls")))
+                Vec::from_iter(iter_calls(receipt).chain(list_field("calls")))
             }
-            (Subject::Receipts, None) => ([receipt].into_iter().chain(list_field("calls")))
+            (Subject::Receipts, None) => (iter_calls(receipt).chain(list_field("calls")))
                 .filter(|item| has_contract(item) && has_action(item))
                 .collect(),
             (Subject::Events, Some(_)) => list_field("matching_event_indexes")
                 .filter_map(|index| receipt["events"].get(index.as_u64()? as usize))
                 .collect(),
             (Subject::Events, None) => list_field("events")
-                .filter(|event| has_contract(event) && has_action(receipt))
+                .filter(|event| has_contract(event) && iter_calls(receipt).any(has_action))
                 .collect(),
         }
     }
 }
 
-/// Returns the row of `item`, which is `receipt`, one of its calls after a draw or one of its events.
+/// Returns the row of `item`, which is `receipt`, one of its other calls or one of its events.
 fn create_row(columns: &[(&str, ColumnType)], receipt: &Value, item: &Value) -> Vec<Value> {
     let get_cell = |name: &str| match name {
         "time" => receipt["slot"].as_u64().and_then(get_block_time_us).into(),
         "height" | "sender" | "sponsor" | "incarnation" => receipt[name].clone(),
-        "id" => item.get(name).unwrap_or(&receipt[name]).clone(),
+        "id" | "outcome" | "error_code" => item.get(name).unwrap_or(&receipt[name]).clone(),
         "failed_call_count" => item["failed_calls"].as_array().map_or(0, Vec::len).into(),
+        "call_index" => (receipt.get("leading_calls"))
+            .and_then(|_| iter_calls(receipt).position(|call| std::ptr::eq(call, item)))
+            .into(),
         "event_index" => (receipt["events"].as_array())
             .and_then(|events| events.element_offset(item))
             .into(),

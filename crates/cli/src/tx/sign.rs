@@ -9,8 +9,8 @@ use futures::{StreamExt, stream};
 use meterchain_abi::{Abi, ExactJson};
 use meterchain_client::{DEFAULT_LIFETIME_SLOTS, encode_transaction};
 use meterchain_types::{
-    AbiFingerprint, Name, SignedTransaction, SystemAction, SystemRequest, Transaction,
-    TransactionId, TransactionOptions, decimal,
+    AbiFingerprint, LeadingCall, Name, SignedTransaction, SystemAction, SystemRequest, Transaction,
+    TransactionId, decimal,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -57,6 +57,18 @@ struct SignRequest {
     sponsor: Option<Name>,
     /// The salt, which lines share so that at most one of them runs.
     idempotency_key: Option<Quantity>,
+    #[serde(default)]
+    leading_calls: Vec<CallRequest>,
+}
+
+/// The fields of [`SignRequest`] that each call has.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CallRequest {
+    contract: Name,
+    action: Name,
+    args: Option<ExactJson>,
+    args_hex: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -191,29 +203,20 @@ impl RequestEncoder {
             expiry_slot,
             sponsor,
             idempotency_key,
+            leading_calls,
         } = request?;
         let is_checked = args_hex.is_none();
-        let (args, abi_fingerprint) = match (args, args_hex) {
-            (Some(_), Some(_)) => bail!("expected either args or args_hex"),
-            (None, Some(text)) => (hex::decode(text).context("invalid args_hex")?, None),
-            (args, None) => {
-                self.encode_args(contract, action, &args.map_or(json!({}), |json| json.0))
-                    .await?
-            }
-        };
-        let mut call = Call {
-            sender,
+        let last = CallRequest {
             contract,
             action,
             args,
-            options: TransactionOptions {
-                draw: None,
-                sponsor,
-                abi_fingerprint,
-                incarnation: None,
-                leading_calls: Box::default(),
-            },
+            args_hex,
         };
+        let mut calls = Vec::new();
+        for request in leading_calls.into_iter().chain([last]) {
+            calls.push(self.encode_call(request).await?);
+        }
+        let mut call = Call::from_calls(sender, sponsor, calls, &self.network.client)?;
         if idempotency_key.is_some() {
             let expiry_slot = (expiry_slot.as_ref()).context(
                 "idempotency_key needs an expiry_slot, which all copies of the call share",
@@ -243,6 +246,24 @@ impl RequestEncoder {
             max_cpu_us: max_cpu_us.0,
             expiry_slot: expiry_slot.map(|slot| slot.0),
             idempotency_key: idempotency_key.map(|key| key.0),
+        })
+    }
+
+    async fn encode_call(&mut self, request: CallRequest) -> anyhow::Result<LeadingCall> {
+        let (contract, action) = (request.contract, request.action);
+        let (args, abi_fingerprint) = match (request.args, request.args_hex) {
+            (Some(_), Some(_)) => bail!("expected either args or args_hex"),
+            (None, Some(text)) => (hex::decode(text).context("invalid args_hex")?, None),
+            (args, None) => {
+                self.encode_args(contract, action, &args.map_or(json!({}), |json| json.0))
+                    .await?
+            }
+        };
+        Ok(LeadingCall {
+            contract,
+            action,
+            args,
+            abi_fingerprint,
         })
     }
 

@@ -37,6 +37,7 @@ mod relay_port;
 mod row_evolution;
 mod s3_server;
 mod season;
+mod several_calls;
 mod snapshot_sync;
 mod support;
 mod tls;

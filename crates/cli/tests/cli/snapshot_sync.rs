@@ -27,6 +27,9 @@ fn assert_node_agrees(devnet: &TestDevnet, node_name: &str, signed: &[Value]) {
         |name| devnet.get_json(name, "/v1/accounts/player3")["cpu"]["scaled_usage"].take();
     assert_eq!(get_usage(node_name), get_usage("p0"));
     assert_ne!(get_usage(node_name), "0");
+    let public_key = meterchain_crypto::derive_devnet_key("player3").public_key();
+    let holders = devnet.get_json(node_name, &format!("/v1/keys/{public_key}/accounts"));
+    assert_eq!(holders["accounts"], serde_json::json!(["player3"]));
 }
 
 #[test]

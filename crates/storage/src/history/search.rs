@@ -109,16 +109,13 @@ impl HistoryFilter {
             || self.sender == Some(transaction.sender)
             || (self.sponsor == Some(transaction.get_payer())
                 && stored.entry.receipt.outcome() != Outcome::Rejected);
-        if !has_account
-            || !self.slots.contains(&stored.slot)
-            || self.action.is_some_and(|name| name != transaction.action)
-        {
+        let mut calls = (transaction.iter_calls())
+            .filter(|call| self.action.is_none_or(|name| name == *call.action));
+        if !has_account || !self.slots.contains(&stored.slot) || calls.clone().next().is_none() {
             return Ok(false);
         }
         Ok(match self.topic {
-            None => self
-                .contract
-                .is_none_or(|name| name == transaction.contract),
+            None => calls.any(|call| self.contract.is_none_or(|name| name == *call.contract)),
             Some(_) => !(self
                 .find_events(stored, source)
                 .map_err(HistoryError::Topics)?)

@@ -7,6 +7,7 @@ mod calls;
 mod contracts;
 mod epochs;
 mod history_cursor;
+mod keys;
 mod metrics;
 mod node;
 mod openapi;
@@ -69,6 +70,7 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(socket::open_socket))
         .routes(routes!(stream::stream_blocks))
         .routes(routes!(accounts::get_account))
+        .routes(routes!(keys::list_key_holders))
         .routes(routes!(account_history::list_history))
         .routes(routes!(account_history::get_totals))
         .routes(routes!(account_history::list_topic_history))

@@ -15,8 +15,9 @@ use meterchain_chain::ChainState;
 use meterchain_models::{Freshness, Simulation, SimulationLog, SimulationWarning, schema};
 use meterchain_platform::{Clocks, CpuClock, WallClock};
 use meterchain_types::{
-    AbiFingerprint, Authorization, BlockEntry, Hash, KeyScheme, Name, Refusal, SLOT_DURATION_US,
-    SignedTransaction, SystemRequest, Transaction, TransactionId, TransactionOptions, decimal,
+    AbiFingerprint, Authorization, BlockEntry, Hash, KeyScheme, LeadingCall, MAX_AUTHORIZATIONS,
+    Name, Refusal, SLOT_DURATION_US, SignedTransaction, SystemRequest, Transaction, TransactionId,
+    TransactionOptions, decimal,
 };
 use serde::Deserialize;
 use serde_json::json;
@@ -87,6 +88,27 @@ struct UnsignedRequest {
     /// The fingerprint of the action that the client was built for.
     #[schema(value_type = Option<String>, pattern = "^[0-9a-fA-F]{16}$")]
     abi_fingerprint: Option<AbiFingerprint>,
+    /// Up to 7 calls that run first, in the same transaction.
+    #[serde(default)]
+    leading_calls: Vec<LeadingCallRequest>,
+    /// How many passkeys will sign. By default none do, unless the sender has no other key for the calls.
+    #[serde(default)]
+    #[schema(maximum = 16)]
+    passkey_count: u8,
+}
+
+/// A call that precedes the last one of its transaction.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct LeadingCallRequest {
+    #[schema(value_type = schema::Name)]
+    contract: Name,
+    #[schema(value_type = schema::Name)]
+    action: Name,
+    #[schema(value_type = Option<std::collections::BTreeMap<String, Value>>)]
+    args: Option<ExactJson>,
+    #[schema(value_type = Option<String>, pattern = "^[0-9a-fA-F]{16}$")]
+    abi_fingerprint: Option<AbiFingerprint>,
 }
 
 /// A request that has passed the checks that need no state.
@@ -96,12 +118,19 @@ enum ParsedRequest {
 }
 
 impl ParsedRequest {
-    /// Returns the request's authorizations if one is a passkey's, which costs more than the default.
-    fn list_passkey_authorizations(&self) -> Vec<Authorization> {
-        match self {
-            Self::Signed(signed) if signed.count_passkeys() > 0 => signed.authorizations().to_vec(),
-            _ => Vec::new(),
-        }
+    /// Returns placeholders for its signatures if one is a passkey's, which costs more than the default.
+    fn create_placeholders(&self) -> Vec<Authorization> {
+        let schemes = match self {
+            Self::Unsigned(request) => vec![KeyScheme::PasskeyEven; request.passkey_count.into()],
+            Self::Signed(signed) if signed.count_passkeys() == 0 => Vec::new(),
+            Self::Signed(signed) => Vec::from_iter(
+                signed
+                    .authorizations()
+                    .iter()
+                    .map(|signer| signer.public_key.scheme),
+            ),
+        };
+        Vec::from_iter(schemes.into_iter().map(Authorization::create_placeholder))
     }
 }
 
@@ -197,7 +226,7 @@ pub async fn simulate_transaction(
             freshness.record_head(&head)?;
             let time = SimulationTime::estimate(job_context.get_node_services()?, &head);
             let replica = head.chain_state.get_replica()?;
-            let authorizations = request.list_passkey_authorizations();
+            let authorizations = request.create_placeholders();
             let simulation = match request {
                 ParsedRequest::Signed(signed) => resolve_signed_request(replica, &signed),
                 ParsedRequest::Unsigned(request) => {
@@ -301,6 +330,12 @@ fn parse_request(body: &RequestBody, is_signed: bool) -> ApiResult<ParsedRequest
                 "max_cpu_us: expected at least 1, got 0",
             ));
         }
+        if usize::from(request.passkey_count) > MAX_AUTHORIZATIONS {
+            return Err(ApiError::malformed(format!(
+                "passkey_count: expected at most {MAX_AUTHORIZATIONS}, got {}",
+                request.passkey_count
+            )));
+        }
         if request.expiry_slot.is_some() && request.sender.is_none() {
             return Err(ApiError::malformed("`expiry_slot` requires `sender`"));
         }
@@ -381,19 +416,24 @@ fn resolve_unsigned_request(
         expiry_slot,
         sponsor,
         abi_fingerprint,
+        leading_calls,
+        ..
     } = request;
     let slot = head.compute_next_slot(time.0);
-    let load_abi = || {
+    let load_abi = |contract| {
         context
             .source
             .abis
             .load_active_abi(&head.state, contract, slot)
     };
-    let (has_sender, args) = (sender.is_some(), args.map_or(json!({}), |json| json.0));
+    let has_sender = sender.is_some();
     let sender = match sender {
         Some(sender) => sender,
         // A simulation needs an account, and every contract has one.
-        None if contract != Name::SYSTEM && load_abi()?.get_action(action.as_str())?.is_view => {
+        None if leading_calls.is_empty()
+            && contract != Name::SYSTEM
+            && load_abi(contract)?.get_action(action.as_str())?.is_view =>
+        {
             contract
         }
         None => {
@@ -402,13 +442,24 @@ fn resolve_unsigned_request(
             )));
         }
     };
-    let args = if contract == Name::SYSTEM {
-        SystemRequest::from_json(action.as_str(), &args)
-            .map_err(ApiError::malformed)?
-            .encode_args()
-    } else {
-        load_abi()?.encode_args(action.as_str(), &args)?
+    let encode_args = |contract, action: Name, args: Option<ExactJson>| -> ApiResult<_> {
+        let args = args.map_or(json!({}), |json| json.0);
+        Ok(match contract {
+            Name::SYSTEM => SystemRequest::from_json(action.as_str(), &args)
+                .map_err(ApiError::malformed)?
+                .encode_args(),
+            _ => load_abi(contract)?.encode_args(action.as_str(), &args)?,
+        })
     };
+    let leading_calls = leading_calls.into_iter().map(|call| {
+        Ok(LeadingCall {
+            contract: call.contract,
+            action: call.action,
+            args: encode_args(call.contract, call.action, call.args)?,
+            abi_fingerprint: call.abi_fingerprint,
+        })
+    });
+    let args = encode_args(contract, action, args)?;
     let transaction = Transaction {
         sender,
         contract,
@@ -422,7 +473,7 @@ fn resolve_unsigned_request(
             draw: None,
             sponsor,
             abi_fingerprint,
-            leading_calls: Box::default(),
+            leading_calls: leading_calls.collect::<ApiResult<_>>()?,
             incarnation: (head.epoch.get_rules()?.has_incarnations)
                 .then_some(head.header.incarnation.number),
         },

@@ -6,7 +6,7 @@ use meterchain_types::Name;
 use serde::Serialize;
 use serde_json::Value;
 
-use crate::receipt::{describe_error, describe_receipt};
+use crate::receipt::{describe_error, describe_receipt, iter_calls, list_call_names};
 
 #[derive(Serialize)]
 pub struct Report {
@@ -73,15 +73,14 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { receipt, trace } = self;
-        let get_text = |field: &str| receipt[field].as_str().unwrap_or_default();
-        writeln!(
-            formatter,
-            "{}.{} {:.400} by {}",
-            get_text("contract"),
-            get_text("action"),
-            receipt["args"].to_string(),
-            get_text("sender")
-        )?;
+        let sender = receipt["sender"].as_str().unwrap_or_default();
+        for (call, name) in iter_calls(receipt).zip(list_call_names(receipt)) {
+            writeln!(
+                formatter,
+                "{name} {:.400} by {sender}",
+                call["args"].to_string()
+            )?;
+        }
         writeln!(
             formatter,
             "{}",
