@@ -17,6 +17,8 @@ import { REPOSITORY } from "../../sdk/typescript/tests/devnet.js";
 
 /** Resolves to loopback, but unlike `localhost` is not a secure context. */
 const INSECURE_HOST = "arcade.test";
+/** A secure context with a domain name, as passkeys need. */
+const SECURE_HOST = "arcade.localhost";
 
 /** Firefox reports these as page errors: the inline style that Playwright adds for a screenshot, and a failed WebSocket. */
 const FIREFOX_NOTICES =
@@ -46,7 +48,7 @@ export function launchBrowser(name: (typeof BROWSER_NAMES)[number] = "chromium")
       },
     });
   }
-  const resolverRules = `MAP ${INSECURE_HOST} 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1`;
+  const resolverRules = `MAP ${INSECURE_HOST} 127.0.0.1, MAP ${SECURE_HOST} 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1`;
   return chromium.launch({
     executablePath: findExecutable("chromium", "CHROMIUM"),
     args: ["--disable-gpu", "--no-proxy-server", `--host-resolver-rules=${resolverRules}`],
@@ -64,10 +66,17 @@ export async function openPage(
   return openTab(context, url);
 }
 
+/** Like {@link openPage} on a phone, in a secure context. */
+export async function openSecurePage(browser: Browser, url: string): Promise<Page> {
+  const context = await browser.newContext({ viewport: PHONE_VIEWPORT, timezoneId: TIME_ZONE });
+  onTestFinished(() => context.close());
+  return openTab(context, url, SECURE_HOST);
+}
+
 /** Opens `url` on a plain-HTTP origin. An uncaught error or a request to another origin fails the test. */
-export async function openTab(context: BrowserContext, url: string): Promise<Page> {
+export async function openTab(context: BrowserContext, url: string, host = INSECURE_HOST): Promise<Page> {
   const pageUrl = new URL(url);
-  pageUrl.hostname = INSECURE_HOST;
+  pageUrl.hostname = host;
   const page = await context.newPage();
   page.setDefaultTimeout(60_000);
   const problems: string[] = [];

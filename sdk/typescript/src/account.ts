@@ -4,11 +4,12 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 
-import { decodeValue } from "./abi/decode.js";
+import { Decoder } from "./abi/decode.js";
 import { encodeValue } from "./abi/encode.js";
 import { parseValue } from "./abi/parse.js";
-import { type AbiType, createStructType } from "./abi/schema.js";
-import { checkPublicKey, convertPublicKey } from "./keys.js";
+import { createStructType } from "./abi/schema.js";
+import { BYTES_32, encodePublicKey, readPublicKey } from "./authorization.js";
+import { checkPublicKey, convertPublicKey, isPasskey } from "./keys.js";
 import type {
   Account,
   AccountKey,
@@ -20,20 +21,9 @@ import type {
   UsageWindow,
 } from "./models.js";
 import { checkRange } from "./ranges.js";
-import { BYTES_32, checkVersion, ED25519_SCHEME, EXTENDED_VERSION, type Transaction } from "./transaction.js";
+import { encodeScope, readScope } from "./scope.js";
+import { checkVersion, EXTENDED_VERSION, type Transaction } from "./transaction.js";
 import type { ApiRequest, ReadHeight } from "./transport.js";
-
-const SESSION_TYPE = createStructType("Session", [
-  { name: "contract", type: "name" },
-  { name: "expiry_slot", type: "u64" },
-]);
-
-const KEY_TYPE = createStructType("AccountKey", [
-  { name: "scheme", type: "u8" },
-  { name: "public_key", type: BYTES_32 },
-  // The scope is an enum whose bytes equal those of an option.
-  { name: "session", type: { option: SESSION_TYPE } },
-]);
 
 const ACCOUNT_TYPE = createStructType("Account", [
   { name: "version", type: "u8" },
@@ -43,52 +33,29 @@ const ACCOUNT_TYPE = createStructType("Account", [
   { name: "storage_quota_bytes", type: "u64" },
   { name: "can_deploy", type: "bool" },
   { name: "threshold", type: "u8" },
-  { name: "keys", type: { list: KEY_TYPE } },
 ]);
 
 /** A `Role` and its `Window`, which are not decoded. */
 const ROLE_GRANT_TYPE = { array: { element: "u8", length: 47 } } as const;
 
-const SPONSORSHIP_TYPE = createStructType("Sponsorship", [
-  { name: "contract", type: "name" },
-  { name: "player_allowance_us", type: "u64" },
-]);
-
-const EXTENDED_ACCOUNT_TYPE = createStructType("ExtendedAccount", [
-  { name: "base", type: ACCOUNT_TYPE },
+const EXTENSION_TYPE = createStructType("ExtendedAccount", [
   { name: "is_banned", type: "bool" },
   { name: "unpaid_us", type: "u64" },
   { name: "role", type: { option: ROLE_GRANT_TYPE } },
-  { name: "sponsorship", type: { option: SPONSORSHIP_TYPE } },
-]);
-
-const SET_KEYS_TYPE = createStructType("SetKeys", [
-  { name: "account", type: "name" },
-  { name: "keys", type: { list: KEY_TYPE } },
-  { name: "threshold", type: "u8" },
+  { name: "has_sponsorship", type: "bool" },
 ]);
 
 const BASE_DOMAIN = utf8ToBytes("meterchain/account-base/v1");
-
-const AUTHORITY_TYPE = createStructType("Authority", [
-  { name: "threshold", type: "u8" },
-  { name: "keys", type: { list: KEY_TYPE } },
-  { name: "count", type: "u64" },
-]);
-
-const BASE_TYPE = createStructType("AccountBase", [
-  { name: "authority", type: { option: AUTHORITY_TYPE } },
-  { name: "replaced", type: { list: KEY_TYPE } },
-]);
+const [ABSENT, PRESENT] = [Uint8Array.of(0), Uint8Array.of(1)];
 
 /** The sizes of an observed slot and of an account base. */
 const GUARD_LENGTHS = [8, sha256.outputLen];
 
-/** The arguments of the actions to which one of those is appended. */
-const KEY_CHANGE_TYPES = new Map<string, AbiType>([
-  ["add_key", KEY_TYPE],
-  ["remove_key", BYTES_32],
-  ["set_keys", SET_KEYS_TYPE],
+/** Read the arguments of the actions to which one of those is appended. */
+const KEY_CHANGE_READERS = new Map<string, (decoder: Decoder) => unknown>([
+  ["add_key", readKey],
+  ["remove_key", (decoder) => decoder.read(BYTES_32)],
+  ["set_keys", (decoder) => [decoder.read("name"), decoder.readList(readKey), decoder.read("u8")]],
 ]);
 
 export interface AccountOptions extends ReadHeight {
@@ -132,27 +99,28 @@ export function parseAccount({ cpu, role, sponsorship, sponsored_cpu, ...account
 }
 
 export function decodeAccount(bytes: Uint8Array): AccountRecord {
-  const { base, is_banned } =
-    bytes[0] === EXTENDED_VERSION
-      ? decodeValue(EXTENDED_ACCOUNT_TYPE, bytes)
-      : { base: decodeValue(ACCOUNT_TYPE, bytes), is_banned: false };
-  const { version, allowance_us, scaled_usage, last_charged_slot, keys, ...fields } = base;
+  const decoder = new Decoder(bytes);
+  const { version, allowance_us, scaled_usage, last_charged_slot, ...fields } = decoder.read(ACCOUNT_TYPE);
   checkVersion("account", version);
+  const keys = decoder.readList(readKey);
+  const { is_banned, has_sponsorship } = version === EXTENDED_VERSION ? decoder.read(EXTENSION_TYPE) : {};
+  if (has_sponsorship) {
+    readScope(decoder);
+    decoder.read("u64");
+  }
+  decoder.checkConsumed();
   return {
     ...fields,
     ...(is_banned && { is_banned }),
     cpu: { allowance_us, scaled_usage, last_charged_slot: Number(last_charged_slot) },
-    keys: keys.map(({ public_key, session }) => ({
-      public_key: hex.encode(public_key),
-      scope: session ? { session: { ...session, expiry_slot: Number(session.expiry_slot) } } : "full",
-    })),
+    keys,
   };
 }
 
 /** The sender adds `key` to its own account. Adding a session key again changes its scope. */
 export function createAddKeyAction(givenKey: AccountKey): Action {
   const key = convertAccountKey(givenKey);
-  const encodedArgs = encodeValue(KEY_TYPE, convertKey(key), "key");
+  const encodedArgs = encodeKey(key, "key");
   checkPublicKey(key.public_key);
   return { contract: "system", action: "add_key", args: { key }, encodedArgs, keyChange: { keys: [key] } };
 }
@@ -160,7 +128,11 @@ export function createAddKeyAction(givenKey: AccountKey): Action {
 /** The sender removes a key from its own account. */
 export function createRemoveKeyAction(givenKey: string): Action {
   const publicKey = convertPublicKey(givenKey);
-  const encodedArgs = encodeValue(BYTES_32, publicKey, "publicKey");
+  const encodedArgs = encodeValue(
+    BYTES_32,
+    isPasskey(publicKey) ? publicKey.slice(2) : publicKey,
+    "publicKey",
+  );
   const args = { public_key: publicKey };
   return {
     contract: "system",
@@ -175,7 +147,11 @@ export function createRemoveKeyAction(givenKey: string): Action {
 export function createSetKeysAction(account: string, givenKeys: AccountKey[], threshold: number): Action {
   const keys = givenKeys.map(convertAccountKey);
   const args = { account, keys, threshold };
-  const encodedArgs = encodeValue(SET_KEYS_TYPE, { ...args, keys: keys.map(convertKey) }, "args");
+  const encodedArgs = concatBytes(
+    encodeValue("name", account, "args.account"),
+    encodeKeys(keys),
+    encodeValue("u8", threshold, "args.threshold"),
+  );
   for (const { public_key } of keys) checkPublicKey(public_key);
   return { contract: "system", action: "set_keys", args, encodedArgs, keyChange: { account, keys } };
 }
@@ -203,7 +179,7 @@ export function attachAccountBase(
 ): Action {
   const content =
     action.action === "remove_key"
-      ? concatBytes(encodeValue({ option: AUTHORITY_TYPE }, null, "account"), encodeRevokedKeyCount(current))
+      ? concatBytes(ABSENT, encodeRevokedKeyCount(current))
       : encodeAdditionBase(keyChange?.keys ?? [], sender, current);
   const base = sha256(concatBytes(BASE_DOMAIN, content));
   return {
@@ -215,19 +191,22 @@ export function attachAccountBase(
 
 function encodeAdditionBase(keys: AccountKey[], sender: string, current: KeyState): Uint8Array {
   const newKeys = keys.map(({ public_key }) => public_key.toLowerCase());
-  const replaced = current.keys.filter(({ public_key }) => newKeys.includes(public_key)).map(convertKey);
+  const replaced = encodeKeys(current.keys.filter(({ public_key }) => newKeys.includes(public_key)));
+  const encodeBase = (threshold: number, fullKeys: AccountKey[], count: number) =>
+    concatBytes(
+      PRESENT,
+      encodeValue("u8", threshold),
+      encodeKeys(fullKeys),
+      encodeValue("u64", count),
+      replaced,
+    );
   if (sender !== current.name) {
     // A recovery does not depend on the keys that a thief can change.
     const revokedKeys = current.revoked_keys.filter((key) => newKeys.includes(key));
-    const authority = { threshold: revokedKeys.length, keys: [], count: BigInt(current.recovery_count) };
-    return encodeValue(BASE_TYPE, { authority, replaced }, "account");
+    return encodeBase(revokedKeys.length, [], current.recovery_count);
   }
-  const authority = {
-    threshold: current.threshold,
-    keys: current.keys.filter(({ scope }) => scope === "full").map(convertKey),
-    count: BigInt(current.revocation_count),
-  };
-  const content = encodeValue(BASE_TYPE, { authority, replaced }, "account");
+  const fullKeys = current.keys.filter(({ scope }) => scope === "full");
+  const content = encodeBase(current.threshold, fullKeys, current.revocation_count);
   if (keys.every(({ scope }) => scope === "full")) return content;
   return concatBytes(content, encodeRevokedKeyCount(current));
 }
@@ -257,11 +236,13 @@ export function removeChangeGuard({
   action,
   args,
 }: Pick<Transaction, "contract" | "action" | "args">): Uint8Array {
-  const type = KEY_CHANGE_TYPES.get(action);
-  if (contract !== "system" || !type) return args;
+  const readArgs = KEY_CHANGE_READERS.get(action);
+  if (contract !== "system" || !readArgs) return args;
   for (const length of GUARD_LENGTHS) {
     try {
-      decodeValue(type, args.subarray(0, -length));
+      const decoder = new Decoder(args.subarray(0, -length));
+      readArgs(decoder);
+      decoder.checkConsumed();
       return args.subarray(0, -length);
     } catch {
       // No proper prefix of an encoding is itself one.
@@ -274,9 +255,33 @@ function convertAccountKey(key: AccountKey): AccountKey {
   return { ...key, public_key: convertPublicKey(key.public_key) };
 }
 
-function convertKey({ public_key, scope }: AccountKey) {
+function encodeKey({ public_key, scope }: AccountKey, path: string): Uint8Array {
+  const publicKey = encodePublicKey(public_key, `${path}.public_key`);
+  if (scope === "full") return concatBytes(publicKey, ABSENT);
   // The copy makes a misspelled scope an error instead of a full key.
-  return { scheme: ED25519_SCHEME, public_key, session: scope === "full" ? null : { ...scope.session } };
+  const session = { ...scope.session };
+  return concatBytes(
+    publicKey,
+    PRESENT,
+    encodeScope(session, `${path}.session`),
+    encodeValue("u64", session.expiry_slot, `${path}.session.expiry_slot`),
+  );
+}
+
+function encodeKeys(keys: AccountKey[]): Uint8Array {
+  return concatBytes(
+    encodeValue("u32", keys.length),
+    ...keys.map((key, index) => encodeKey(key, `args.keys[${index}]`)),
+  );
+}
+
+function readKey(decoder: Decoder): AccountKey {
+  const public_key = readPublicKey(decoder);
+  if (!decoder.read("bool")) return { public_key, scope: "full" };
+  return {
+    public_key,
+    scope: { session: { ...readScope(decoder), expiry_slot: Number(decoder.read("u64")) } },
+  };
 }
 
 /** Returns exactly what a node reports at `slot`, from `last_charged_slot` on, if nothing else is charged. */

@@ -116,7 +116,7 @@ export interface components {
       /** @description The totals of this page, ordered by contract and action. */
       totals: components["schemas"]["ActionTotal"][];
     };
-    /** @description The totals of the transactions that an account sent or sponsored, and that call one action. */
+    /** @description The totals of the transactions that an account sent or sponsored, and whose last call is one action. */
     ActionTotal: {
       /** @description The action. */
       action: components["schemas"]["Name"];
@@ -666,12 +666,54 @@ export interface components {
       /** @description The stored key after the table's name. Ids sort as text in the order of the table. */
       id: components["schemas"]["Hex"];
     };
+    /** @description The response of `GET /v1/keys/{public_key}/accounts`. */
+    KeyHolders: {
+      /** @description The accounts that have the key as a full key. Any account can add a key without its owner's consent. */
+      accounts: components["schemas"]["Name"][];
+      /**
+       * Format: uint64
+       * @description The final height.
+       */
+      height: number;
+      next_cursor: components["schemas"]["Name"] | null;
+      /** @description With `proof=true`, the proof of each account's entry in the index. */
+      proofs?: components["schemas"]["Proof"][];
+    };
     /** @description What a key may authorize. */
     KeyScope:
       | "full"
       | {
           session: components["schemas"]["Session"];
         };
+    /** @description A call that precedes the last one of its transaction, whose outcome it shares. */
+    LeadingCall: {
+      /** @description The called action. */
+      action: components["schemas"]["Name"];
+      /** @description The arguments. Null if `args_hex` is present. */
+      args: unknown;
+      /** @description The bytes of arguments that do not match the ABI. */
+      args_hex?: components["schemas"]["Hex"];
+      /** @description The called contract. */
+      contract: components["schemas"]["Name"];
+      /**
+       * Format: int32
+       * @description The number of its entries in the receipt's `events`, which are in the order of the calls.
+       */
+      event_count: number;
+      /** @description The return value. Null if there is none, or if `return_value_hex` is present. */
+      return_value: unknown;
+      /** @description The bytes of a return value that does not match the ABI. */
+      return_value_hex?: components["schemas"]["Hex"];
+    };
+    /** @description A call that precedes the last one of its transaction. */
+    LeadingCallRequest: {
+      abi_fingerprint?: string | null;
+      action: components["schemas"]["Name"];
+      args?: {
+        [key: string]: unknown;
+      } | null;
+      contract: components["schemas"]["Name"];
+    };
     /** @description The name of an account, a contract, an action, an event or a producer. */
     Name: string;
     /** @description The response of `GET /v1/status`. */
@@ -892,7 +934,7 @@ export interface components {
        * @description The keys that count as disk reads. 0 in protocol version 1.
        */
       cold_key_count: number;
-      /** @description The called contract. */
+      /** @description The called contract. With `leading_calls`, this, `action`, `args` and `return_value` describe the last call. */
       contract: components["schemas"]["Name"];
       /**
        * Format: uint64
@@ -905,6 +947,12 @@ export interface components {
       error_details?: components["schemas"]["ErrorDetails"];
       /** @description The emitted events. */
       events: components["schemas"]["Event"][];
+      /**
+       * Format: int32
+       * @description Which of several calls caused `error_code`: an index into `leading_calls`, or their number for
+       *     the last call. Absent if the transaction as a whole did.
+       */
+      failed_call_index?: number;
       /** @description The calls after a draw that failed. Absent if there is none. */
       failed_calls?: components["schemas"]["FailedCall"][];
       /**
@@ -926,6 +974,8 @@ export interface components {
       incarnation?: number;
       /** @description What the contract read from the producer, in order. */
       inputs: components["schemas"]["RecordedInput"][];
+      /** @description The calls that precede the last one. Absent if the transaction has one call. */
+      leading_calls?: components["schemas"]["LeadingCall"][];
       /**
        * Format: uint64
        * @description The sender's limit on the bill.
@@ -1505,7 +1555,14 @@ export interface components {
       } | null;
       contract: components["schemas"]["Name"];
       expiry_slot?: components["schemas"]["Quantity"] | null;
+      /** @description Up to 7 calls that run first, in the same transaction. */
+      leading_calls?: components["schemas"]["LeadingCallRequest"][];
       max_cpu_us?: components["schemas"]["Quantity"] | null;
+      /**
+       * Format: int32
+       * @description How many passkeys will sign. By default none do, unless the sender has no other key for the calls.
+       */
+      passkey_count?: number;
       sender?: components["schemas"]["Name"] | null;
       sponsor?: components["schemas"]["Name"] | null;
     };

@@ -18,7 +18,7 @@ import { checkCompatibility, Contract } from "./contract.js";
 import { DeploymentCache, getContractPath } from "./deployments.js";
 import { AbiError, ApiError, ExecutionError, MeterchainError, PendingTransactionError } from "./errors.js";
 import { type HistoryFilter, mergeTotals, type PageOptions, requestHistoryPage } from "./history.js";
-import { deriveDevnetKey, SecretKey, type Signer } from "./keys.js";
+import { checkPublicKey, convertPublicKey, deriveDevnetKey, SecretKey, type Signer } from "./keys.js";
 import type {
   Account,
   AccountHistory,
@@ -33,6 +33,7 @@ import type {
   EpochInfo,
   Json,
   JsonAction,
+  KeyHolders,
   NodeStatus,
   OwedCall,
   OwedCallPage,
@@ -51,6 +52,7 @@ import {
   type Call,
   checkSendOptions,
   countSlots,
+  createCall,
   createSimulationRequest,
   DEFAULT_LIFETIME_SECONDS,
   isEstimateRefusal,
@@ -61,6 +63,7 @@ import {
 import { type StateRootSource, verifyAccountProof } from "./proof.js";
 import { checkRange } from "./ranges.js";
 import { hasHexField, reloadReceipt } from "./receipts.js";
+import { type CallScope, createScope, includesEntry, listScopeEntries } from "./scope.js";
 import {
   createBranchError,
   isStaleRangeError,
@@ -108,8 +111,8 @@ export class Client {
   readonly #outbox: Outbox;
   readonly #planner: Planner;
   readonly #runningCalls = new Set<Call>();
-  /** The contract of each session key that `createSession` is adding. */
-  readonly #requestedSessions = new Map<string, string>();
+  /** The scope of each session key that `createSession` is adding. */
+  readonly #requestedSessions = new Map<string, CallScope>();
 
   /** Does not connect. Requests go to the first of `urls` until it fails. */
   constructor(urls: string | URL | readonly (string | URL)[], options: ClientOptions = {}) {
@@ -173,6 +176,23 @@ export class Client {
    */
   async getAccount(name: string, options: AccountOptions = {}): Promise<Account> {
     return parseAccount(await this.#transport.requestAnyNode(createAccountRequest(name, options)));
+  }
+
+  /**
+   * Yields the accounts that have `publicKey` as a full key. It needs protocol version 5. Any account can add a key
+   * without its owner's consent, so a result does not show who created the key.
+   */
+  async *listKeyHolders(publicKey: string): AsyncGenerator<string> {
+    const key = convertPublicKey(publicKey);
+    checkPublicKey(key);
+    for (let cursor: string | null | undefined; cursor !== null;) {
+      const page: KeyHolders = await this.#transport.requestAnyNode({
+        path: `v1/keys/${key}/accounts`,
+        query: { cursor },
+      });
+      yield* page.accounts;
+      cursor = page.next_cursor;
+    }
   }
 
   /** Returns the account as decoded from bytes that are proven against the root from `getStateRoot`. */
@@ -304,40 +324,42 @@ export class Client {
   }
 
   /**
-   * Adds a key to `owner`'s account that can call only `contract`, by default a new one for an hour.
-   * Throws `key_in_use` if that would end the key's session with another contract.
+   * Adds a key to `owner`'s account that can sign only `calls`, by default a new one for an hour. Each entry is `contract`
+   * or `contract:action`. Throws `key_in_use` if the key has a session with calls that this one leaves out.
    */
   async createSession(
     owner: Signer,
-    contract: string,
+    calls: string | readonly string[],
     { key = SecretKey.generate(), durationSeconds = DEFAULT_SESSION_SECONDS, sponsor }: SessionOptions = {},
   ): Promise<{ account: string; keys: [SecretKey] }> {
     checkRange("duration", { durationSeconds });
-    const checkContract = (otherContract = contract) => {
-      if (otherContract === contract) return;
-      const message = `key ${key.publicKey} has a session with ${otherContract}; use another key for ${contract}`;
+    const scope = createScope([calls].flat());
+    const checkScope = (otherScope = scope) => {
+      const lostEntries = listScopeEntries(otherScope).filter((entry) => !includesEntry(scope, entry));
+      if (lostEntries.length === 0) return;
+      const message = `key ${key.publicKey} has a session with ${lostEntries.join(", ")}; use another key for ${listScopeEntries(scope).join(", ")}`;
       throw new MeterchainError("key_in_use", message);
     };
     const sessionId = `${owner.account}/${key.publicKey}`;
-    checkContract(this.#requestedSessions.get(sessionId));
-    this.#requestedSessions.set(sessionId, contract);
+    checkScope(this.#requestedSessions.get(sessionId));
+    this.#requestedSessions.set(sessionId, scope);
     const readAccount = () =>
       this.#transport.requestAnyNode<Json<Account>>({ path: getAccountPath(owner.account) }, CURRENT);
     const findSession = ({ keys }: Json<Account>) => {
-      const scope = keys.find(({ public_key }) => public_key === key.publicKey)?.scope;
-      return typeof scope === "object" ? scope.session : undefined;
+      const keyScope = keys.find(({ public_key }) => public_key === key.publicKey)?.scope;
+      return typeof keyScope === "object" ? keyScope.session : undefined;
     };
-    /** Throws if the session is with another contract. */
+    /** Throws if the session has calls that the new one lacks. */
     const hasActiveSession = (account: Json<Account>) => {
       const session = findSession(account);
       if (!session || session.expiry_slot <= account.slot) return false;
-      checkContract(session.contract);
+      checkScope(session);
       return true;
     };
     const addKey = async (account: Json<Account>, attemptCount = 1): Promise<void> => {
       const wasActive = hasActiveSession(account);
       const session = {
-        contract,
+        ...scope,
         expiry_slot: account.slot + countSlots(await this.#planner.getCachedChain(), durationSeconds),
       };
       if (!Number.isSafeInteger(session.expiry_slot))
@@ -357,7 +379,10 @@ export class Client {
         const isChanged =
           expirySlot === undefined ? wasActive : expirySlot !== findSession(account)?.expiry_slot;
         // A concurrent change of this session counts as the later one, so it is never overwritten.
-        if (isChanged && hasActiveSession(current)) return;
+        const hasCalls = listScopeEntries(scope).every((entry) =>
+          includesEntry(findSession(current) ?? {}, entry),
+        );
+        if (isChanged && hasActiveSession(current) && hasCalls) return;
         if (isChanged || attemptCount >= MAX_SESSION_ATTEMPTS) throw error;
         // A new full key also makes the addition stale, and so does any addition that drops the expired key.
         await addKey(current, attemptCount + 1);
@@ -390,7 +415,7 @@ export class Client {
   async signAction(signer: Signer, action: Action, options: SendOptions = {}): Promise<SignedTransaction> {
     checkSendOptions(options);
     if (action.keyChange) action = await this.#bindKeyChange(signer, action);
-    const { transaction } = await this.#planner.requestPlan({ ...options, sender: signer.account, action });
+    const { transaction } = await this.#planner.requestPlan(createCall(signer, action, options));
     const { chain_id } = await this.#planner.getCachedChain();
     const signCopy = (original?: SignedTransaction) =>
       signTransaction(chain_id, copyIdentity(transaction, original), signer.keys);
@@ -410,7 +435,7 @@ export class Client {
       async (context) => {
         // Only a registered call learns of an identical transaction that ends during these reads.
         if (action.keyChange) action = await this.#bindKeyChange(signer, action);
-        return this.#sendCall(context, signer, { ...options, sender: signer.account, action });
+        return this.#sendCall(context, signer, createCall(signer, action, options));
       },
     );
   }
@@ -616,8 +641,9 @@ export class Client {
   }
 }
 
-function createIntent({ account }: Signer, { contract, action, encodedArgs }: Action): Intent {
-  return { sender: account, contract, action, args: encodedArgs };
+function createIntent({ account }: Signer, action: Action): Intent {
+  const selectCall = ({ contract, action, encodedArgs }: Action) => ({ contract, action, args: encodedArgs });
+  return { sender: account, ...selectCall(action), leading_calls: action.leadingActions?.map(selectCall) };
 }
 
 function getExecutedReceipt(result: Receipt | MeterchainError): Receipt {

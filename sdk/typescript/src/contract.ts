@@ -16,6 +16,7 @@ import {
   getDeclaration,
   SECTIONS,
 } from "./abi/schema.js";
+import { listCalls } from "./calls.js";
 import type { Client } from "./client.js";
 import type { DeploymentCache } from "./deployments.js";
 import { AbiError, ApiError, ExecutionError, UndecodableResultError } from "./errors.js";
@@ -149,11 +150,20 @@ export class Contract<A extends Abi = Abi> {
     return parseField(returns, receipt.return_value, receipt.return_value_hex, view) as ActionResult<A, Name>;
   }
 
-  /** Decodes the return value in `receipt`, which is of an executed call of `action`. */
-  getReturnValue<Name extends ActionName<A>>(receipt: Receipt, action: Name): ActionResult<A, Name> {
+  /** Decodes the return value in `receipt`, which has an executed call of `action`: the last such call, or that at `callIndex`. */
+  getReturnValue<Name extends ActionName<A>>(
+    receipt: Receipt,
+    action: Name,
+    callIndex?: number,
+  ): ActionResult<A, Name> {
     const { returns } = getDeclaration(this.abi, "actions", action);
+    const call = listCalls(receipt).findLast(
+      (entry, index) =>
+        entry.contract === this.name && entry.action === action && index === (callIndex ?? index),
+    );
+    if (!call) throw new RangeError(`transaction ${receipt.id} has no such call of ${this.name}.${action}`);
     try {
-      const { return_value, return_value_hex } = receipt;
+      const { return_value, return_value_hex } = call;
       return parseField(returns, return_value, return_value_hex, "return_value") as ActionResult<A, Name>;
     } catch (cause) {
       throw new UndecodableResultError(receipt, { cause });

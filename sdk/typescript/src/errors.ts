@@ -1,3 +1,4 @@
+import { describeCalls } from "./calls.js";
 import type { ErrorBody, Receipt, SignedTransaction } from "./models.js";
 
 /** The base of the errors that this package throws. */
@@ -43,7 +44,7 @@ export class ExecutionError extends MeterchainError {
   constructor(receipt: Receipt, isFinal: boolean) {
     const code = receipt.error_details?.name ?? receipt.error_code ?? receipt.outcome;
     const location = isFinal ? `at height ${receipt.height}` : "in the simulation";
-    super(code, `${receipt.contract}.${receipt.action} ${receipt.outcome} ${location}: ${code}`);
+    super(code, `${describeCalls(receipt)} ${receipt.outcome} ${location}: ${code}`);
     this.receipt = receipt;
     this.isFinal = isFinal;
   }

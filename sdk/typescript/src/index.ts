@@ -4,6 +4,7 @@ export { computeFingerprint } from "./abi/fingerprint.js";
 export { formatJson, isName, parseValue } from "./abi/parse.js";
 export type { Abi, AbiField, AbiTable, AbiType, AbiValue, AbiVariant } from "./abi/schema.js";
 export { computeUsage, createAddKeyAction, createRemoveKeyAction, createSetKeysAction } from "./account.js";
+export { combineActions, listCalls } from "./calls.js";
 export { Client, type SessionOptions } from "./client.js";
 export type {
   ActionArgs,
@@ -16,10 +17,19 @@ export type {
   RowValue,
 } from "./contract.js";
 export * from "./errors.js";
-export { formatPublicKey, parsePublicKey, SecretKey, type Signer, type SigningKey } from "./keys.js";
+export {
+  type Assertion,
+  formatPublicKey,
+  isPasskey,
+  parsePublicKey,
+  SecretKey,
+  type Signer,
+  type SigningKey,
+} from "./keys.js";
 export type { HistoryFilter, PageOptions } from "./history.js";
 export type * from "./models.js";
 export type { PendingTransaction, TransactionWatcher } from "./outbox/watcher.js";
+export { Passkey, type PasskeyOptions, type PasskeyRecord } from "./passkey.js";
 export type { SendOptions } from "./planner.js";
 export { type StateRootSource, verifyAccountProof, verifyRowProof } from "./proof.js";
 export { type CallScope, includesEntry, listScopeContracts, listScopeEntries } from "./scope.js";
@@ -27,5 +37,5 @@ export type { RowView } from "./row-watch.js";
 export type { WebSocketConstructor } from "./socket.js";
 export type { ReceiptFilter, SubscriptionOptions } from "./subscription.js";
 export type { TopicValue } from "./topics.js";
-export { decodeTransaction, signTransaction, type Transaction } from "./transaction.js";
+export { decodeTransaction, signTransaction, type Transaction, type TransactionCall } from "./transaction.js";
 export type { ClientOptions, Freshness, ReadHeight } from "./transport.js";

@@ -1,6 +1,7 @@
-/** Ed25519 keys. Of WebCrypto they need only `getRandomValues`, which plain-HTTP pages have too. */
+/** Public keys, and Ed25519 secret keys. Of WebCrypto those need only `getRandomValues`, which plain-HTTP pages have too. */
 
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { p256 } from "@noble/curves/nist.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { bech32m, hex } from "@scure/base";
@@ -11,11 +12,22 @@ import type { ChainInfo } from "./models.js";
 const PUBLIC_KEY_PREFIX = "mcpk";
 const KEY_BYTES = 32;
 
-/** Anything that makes Ed25519 signatures, such as a {@link SecretKey} or a wallet. */
+/** A WebAuthn assertion whose challenge is the signed message. */
+export interface Assertion {
+  /** `r` and the lower `s`, as 32 big-endian bytes each. */
+  signature: Uint8Array;
+  authenticatorData: Uint8Array;
+  clientData: Uint8Array;
+}
+
+/** An Ed25519 signature, or a passkey's assertion. */
+export type KeySignature = Uint8Array | Assertion;
+
+/** Anything that signs, such as a {@link SecretKey}, a `Passkey` or a wallet. */
 export interface SigningKey {
   /** Hex. */
   readonly publicKey: string;
-  signMessage(message: Uint8Array): Uint8Array | Promise<Uint8Array>;
+  signMessage(message: Uint8Array): KeySignature | Promise<KeySignature>;
 }
 
 /** An account with one session key, or with as many full keys as its threshold. */
@@ -54,6 +66,11 @@ export class SecretKey implements SigningKey {
   }
 }
 
+/** Returns whether the hex `publicKey` has the form of a passkey, a compressed P-256 point. */
+export function isPasskey(publicKey: string): boolean {
+  return /^0[23][0-9a-f]{64}$/i.test(publicKey);
+}
+
 /** Returns the hex `publicKey` as `mcpk1…`, the form for people, whose checksum reveals a mistyped character. */
 export function formatPublicKey(publicKey: string): string {
   return bech32m.encodeFromBytes(PUBLIC_KEY_PREFIX, hex.decode(publicKey));
@@ -66,7 +83,7 @@ export function formatPublicKey(publicKey: string): string {
 export function parsePublicKey(text: string): string {
   const trimmedText = text.trim();
   const bytes = decodeCheckedKey(trimmedText);
-  if (bytes?.length !== KEY_BYTES) {
+  if (!bytes) {
     const message = `the value that starts with ${trimmedText.slice(0, 4)} has no valid checksum: expected a public key as ${PUBLIC_KEY_PREFIX}1…`;
     throw new MeterchainError("invalid_key", message);
   }
@@ -77,7 +94,9 @@ export function parsePublicKey(text: string): string {
 function decodeCheckedKey(text: string): Uint8Array | undefined {
   try {
     const { prefix, bytes } = bech32m.decodeToBytes(text);
-    return prefix === PUBLIC_KEY_PREFIX ? bytes : undefined;
+    return prefix === PUBLIC_KEY_PREFIX && (bytes.length === KEY_BYTES || isPasskey(hex.encode(bytes)))
+      ? bytes
+      : undefined;
   } catch {
     return undefined;
   }
@@ -91,7 +110,7 @@ export function convertPublicKey(publicKey: string): string {
 /** Throws `invalid_key` unless `publicKey` is a point of prime order, as that of every secret key is. */
 export function checkPublicKey(publicKey: string): void {
   try {
-    const point = ed25519.Point.fromHex(publicKey);
+    const point = (isPasskey(publicKey) ? p256 : ed25519).Point.fromHex(publicKey);
     if (point.isTorsionFree() && !point.isSmallOrder()) return;
   } catch {
     // The value is no point.

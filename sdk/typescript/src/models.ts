@@ -47,6 +47,7 @@ export interface Block extends BlockSummary {
   transactions: Receipt[];
 }
 
+export type KeyHolders = Schemas["KeyHolders"];
 export type AccountKey = Schemas["AccountKey"];
 export type Account = Omit<Schemas["AccountInfo"], "proof">;
 export type UsageWindow = Pick<Account["cpu"], "allowance_us" | "scaled_usage" | "last_charged_slot">;
@@ -73,6 +74,7 @@ export interface TopicHistory extends Omit<Schemas["TopicHistory"], "transaction
 
 /** The first attempt of a call after a draw, and whether the call is still owed. */
 export type CallInfo = Schemas["CallInfo"];
+export type LeadingCall = Schemas["LeadingCall"];
 export type CallReceipt = Schemas["CallReceipt"];
 export type FailedCall = Schemas["FailedCall"];
 export type OwedCall = Schemas["OwedCall"];
@@ -108,7 +110,11 @@ export interface Action {
   isEncodedFromAbi?: boolean;
   /** The keys that the action installs, if any, by default for its sender. Signing ties it to that account's present keys. */
   keyChange?: { account?: string; keys: AccountKey[] };
+  /** The actions that run first, in the same transaction; see `combineActions`. */
+  leadingActions?: Action[];
 }
 
 /** What a simulation needs of an action. */
-export type JsonAction = Pick<Action, "contract" | "action" | "args">;
+export interface JsonAction extends Pick<Action, "contract" | "action" | "args"> {
+  leadingActions?: JsonAction[] | undefined;
+}

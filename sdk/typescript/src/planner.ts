@@ -4,11 +4,12 @@ import { computeFingerprint } from "./abi/fingerprint.js";
 import { parseValue } from "./abi/parse.js";
 import { type Abi, createStructType, getDeclaration } from "./abi/schema.js";
 import { createAccountRequest, parseAccount } from "./account.js";
+import { listActions } from "./calls.js";
 import type { Client } from "./client.js";
 import { AllowanceEstimate, CpuProfile, hasDraw, hasExceededLimit, measureArguments } from "./cpu-limits.js";
 import { checkEncoding, type Deployment, type DeploymentCache, getContractPath } from "./deployments.js";
 import { AbiError, ApiError, ExecutionError, MeterchainError } from "./errors.js";
-import type { SigningKey } from "./keys.js";
+import { isPasskey, type Signer, type SigningKey } from "./keys.js";
 import type {
   Action,
   ChainInfo,
@@ -30,7 +31,7 @@ import {
 import { checkRange } from "./ranges.js";
 import { SlotClock } from "./slot-clock.js";
 import { raceTimeout } from "./timers.js";
-import type { Transaction } from "./transaction.js";
+import type { Transaction, TransactionCall } from "./transaction.js";
 import { type ApiRequest, CURRENT, IMMUTABLE, type ReadOptions, type Transport } from "./transport.js";
 
 export const DEFAULT_LIFETIME_SECONDS = 60;
@@ -57,7 +58,7 @@ export interface SendOptions {
   maxCpuUs?: number;
   /** How long the transaction may wait for a block. The default is 60, and the chain's maximum 300. */
   lifetimeSeconds?: number;
-  /** The account that pays, which must sponsor calls of the contract. */
+  /** The account that pays, which must sponsor every call. */
   sponsor?: string | undefined;
 }
 
@@ -69,6 +70,18 @@ export function checkSendOptions({ maxCpuUs, lifetimeSeconds }: SendOptions): vo
 export interface Call extends SendOptions {
   sender: string;
   action: Action;
+  /** How many of its keys are passkeys, which add to the bill. */
+  passkeyCount: number;
+}
+
+export function createCall({ account, keys }: Signer, action: Action, options: SendOptions): Call {
+  const passkeyCount = keys.filter(({ publicKey }) => isPasskey(publicKey)).length;
+  return { ...options, sender: account, action, passkeyCount };
+}
+
+/** Returns whether earlier calls of its action predict its cost, and the client can sign it again without asking the player. */
+function isRepeatable({ action, passkeyCount }: Call): boolean {
+  return !action.leadingActions && passkeyCount === 0;
 }
 
 type PayingAccounts = Pick<Transaction, "sender" | "sponsor">;
@@ -141,9 +154,9 @@ export class Planner {
     const pendingAccounts = keys || call.maxCpuUs === undefined ? this.#loadAllowance(call) : undefined;
     // A changed ABI explains a failed simulation, so its error takes precedence.
     void Promise.allSettled([pendingLimit, pendingAccounts]);
-    const [chain, deployment] = await Promise.all([
+    const [chain, ...deployments] = await Promise.all([
       this.#loadSigningChain(call.action),
-      this.#checkDeployment(call.action),
+      ...listActions(call.action).map((action) => this.#checkDeployment(action)),
     ]);
     const { limitUs, finalSlot, simulation } = await pendingLimit;
     const accounts = await pendingAccounts;
@@ -151,10 +164,12 @@ export class Planner {
     if (incarnation !== this.#transport.getIncarnation()) return this.requestPlan(call, keys);
     this.#clock.observeSlot(finalSlot, chain.parameters);
     this.#clock.limitSlot(finalSlot, chain.parameters);
-    const transaction = createTransaction(call, chain, deployment, { limitUs, finalSlot, incarnation });
+    const transaction = createTransaction(call, chain, deployments, { limitUs, finalSlot, incarnation });
+    const deployment = isRepeatable(call) ? deployments[0] : undefined;
     const profile = deployment && this.#getProfile(deployment.abi, call);
     if (accounts && keys) {
-      if (deployment?.isPaused || !isAdmissible(await this.getCachedChain(), transaction, accounts, keys))
+      const isPaused = deployments.some((entry) => entry?.isPaused);
+      if (isPaused || !isAdmissible(await this.getCachedChain(), transaction, accounts, keys))
         await checkAdmission(this.#transport, chain, transaction, keys);
       await checkAllowance(this.#client, transaction, accounts);
     }
@@ -221,6 +236,7 @@ export class Planner {
 
   /** Plans `call` without a request, or returns undefined. The fingerprint keeps an unnoticed upgrade from misreading it. */
   #createEstimate(call: Call, pendingCount: number): Plan | undefined {
+    if (!isRepeatable(call)) return undefined;
     const { action, maxCpuUs } = call;
     const chain = this.#findCurrentChain();
     const deployment = this.#deployments.getLatestDeployment(action.contract);
@@ -243,7 +259,7 @@ export class Planner {
     if (limitUs === undefined) return undefined;
     const mayNeedHigherLimit = maxCpuUs === undefined && limitUs < chain.parameters.max_transaction_cpu_us;
     return {
-      transaction: createTransaction(call, chain, deployment, {
+      transaction: createTransaction(call, chain, [deployment], {
         limitUs,
         finalSlot,
         incarnation: this.#incarnation,
@@ -299,13 +315,14 @@ export class Planner {
     return profile;
   }
 
-  async #requestLimit({ sender, action, maxCpuUs, sponsor }: Call) {
+  async #requestLimit(call: Call) {
+    const { maxCpuUs } = call;
     if (maxCpuUs !== undefined) {
       const status = await this.#transport.requestAnyNode<Json<NodeStatus>>({ path: "v1/status" }, CURRENT);
       return { limitUs: maxCpuUs, finalSlot: status.final_slot };
     }
     const simulation = await this.#transport.requestAnyNode<Simulation>(
-      createSimulationRequest({ sender, action, sponsor }),
+      createSimulationRequest(call),
       CURRENT,
     );
     // The real draw differs from the simulated one, so a failure after it predicts nothing.
@@ -357,12 +374,20 @@ export function isEstimateRefusal({ hasEstimatedLimit = false }: Plan, { code }:
 
 export function createSimulationRequest({
   sender,
-  action: { contract, action, args },
+  action,
   sponsor,
-}: PayingAccounts & { action: JsonAction }): ApiRequest {
+  passkeyCount = 0,
+}: PayingAccounts & { action: JsonAction; passkeyCount?: number }): ApiRequest {
+  const selectFields = ({ contract, action, args }: JsonAction) => ({ contract, action, args });
   return {
     path: "v1/simulate",
-    body: { sender, contract, action, args, ...(sponsor !== undefined && { sponsor }) },
+    body: {
+      sender,
+      ...selectFields(action),
+      ...(action.leadingActions && { leading_calls: action.leadingActions.map(selectFields) }),
+      ...(sponsor !== undefined && { sponsor }),
+      ...(passkeyCount > 0 && { passkey_count: passkeyCount }),
+    },
   };
 }
 
@@ -392,10 +417,11 @@ function measureCall(abi: Abi, { action, args }: Action) {
   return measureArguments(type, parseValue(type, args));
 }
 
+/** `deployments` has an entry for each call. */
 function createTransaction(
   { sender, action, sponsor, lifetimeSeconds = DEFAULT_LIFETIME_SECONDS }: Call,
   chain: ChainInfo,
-  deployment: Deployment | undefined,
+  deployments: (Deployment | undefined)[],
   { limitUs, finalSlot, incarnation }: { limitUs: number; finalSlot: number; incarnation: number },
 ): Transaction {
   const slotCount = countSlots(chain, lifetimeSeconds);
@@ -404,17 +430,18 @@ function createTransaction(
     throw new RangeError(
       `lifetimeSeconds ${lifetimeSeconds} is not between 1 and ${max_lifetime_slots} slots`,
     );
-  const declaration = deployment && getDeclaration(deployment.abi, "actions", action.action);
+  const encodeCall = ({ contract, action, encodedArgs }: Action, index: number): TransactionCall => {
+    const abi = acceptsFingerprints(chain) ? deployments.at(index)?.abi : undefined;
+    const abi_fingerprint = abi && computeFingerprint(getDeclaration(abi, "actions", action).args);
+    return { contract, action, args: encodedArgs, abi_fingerprint };
+  };
   return {
     sender,
-    contract: action.contract,
-    action: action.action,
-    args: action.encodedArgs,
+    ...encodeCall(action, -1),
+    leading_calls: action.leadingActions?.map(encodeCall),
     max_cpu_us: limitUs,
-    expiry_slot: Math.min(finalSlot + slotCount, deployment?.lastSlot ?? Infinity),
+    expiry_slot: Math.min(finalSlot + slotCount, ...deployments.map((entry) => entry?.lastSlot ?? Infinity)),
     sponsor,
-    abi_fingerprint:
-      declaration && acceptsFingerprints(chain) ? computeFingerprint(declaration.args) : undefined,
     incarnation: chain.protocol_version >= FIRST_INCARNATION_PROTOCOL_VERSION ? incarnation : undefined,
   };
 }

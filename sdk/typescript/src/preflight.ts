@@ -1,13 +1,14 @@
 /** Finds the common refusals before a transaction is sent. Afterwards, only its expiry may be able to confirm them. */
 
+import { createBlankKey } from "./authorization.js";
+import { listCalls } from "./calls.js";
 import type { Client } from "./client.js";
 import { ApiError } from "./errors.js";
 import type { SigningKey } from "./keys.js";
 import type { Account, ChainInfo, Simulation } from "./models.js";
+import { type CallScope, includesEntry } from "./scope.js";
 import { signTransaction, type Transaction } from "./transaction.js";
 import { CURRENT, type Transport } from "./transport.js";
-
-const SIGNATURE_BYTES = 64;
 
 /** The sender, with its window at the sponsor if there is one, and the sponsor. */
 export interface CallAccounts {
@@ -56,16 +57,20 @@ export function coversLimit(accounts: CallAccounts, limitUs: number): boolean {
 /** Returns whether `accounts` rule out a refusal for a ban, the keys, the sponsor or the range of the limit. */
 export function isAdmissible(
   { parameters }: ChainInfo,
-  { max_cpu_us, contract }: Transaction,
+  transaction: Transaction,
   { sender, sponsor }: CallAccounts,
   keys: readonly SigningKey[],
 ): boolean {
+  const { max_cpu_us } = transaction;
   if (max_cpu_us < parameters.min_transaction_cpu_us || max_cpu_us > parameters.max_transaction_cpu_us)
     return false;
   // Whether an offer covers a change of keys is left to the node.
-  if (sponsor && (sponsor.is_banned || sponsor.sponsorship?.contract !== contract || sender.unpaid_us))
+  if (
+    sponsor &&
+    (sponsor.is_banned || !includesCalls(sponsor.sponsorship ?? {}, transaction) || sender.unpaid_us)
+  )
     return false;
-  return !sender.is_banned && canSign(sender, contract, keys);
+  return !sender.is_banned && canSign(sender, transaction, keys);
 }
 
 /** Throws the refusal that a node's state has for `transaction`, except for its allowance and its fingerprint. */
@@ -76,14 +81,13 @@ export async function checkAdmission(
   keys: readonly SigningKey[],
 ): Promise<void> {
   // A simulation checks the keys but not their signatures, so this copy cannot execute.
-  const blankKeys = keys.map(({ publicKey }) => ({
-    publicKey,
-    signMessage: () => new Uint8Array(SIGNATURE_BYTES),
-  }));
-  const draft = await signTransaction(chain.chain_id, transaction, blankKeys);
+  const draft = await signTransaction(chain.chain_id, transaction, keys.map(createBlankKey));
   const request = { path: "v1/simulate", body: { transaction: draft.transaction } };
-  const { error_code: code } = await transport.requestAnyNode<Simulation>(request, CURRENT);
-  const { contract } = transaction;
+  const { error_code: code, failed_call_index = -1 } = await transport.requestAnyNode<Simulation>(
+    request,
+    CURRENT,
+  );
+  const { contract } = listCalls(transaction)[failed_call_index] ?? transaction;
   if (code === "contract_paused")
     throw new ApiError({
       code,
@@ -93,11 +97,17 @@ export async function checkAdmission(
     });
 }
 
-function canSign(account: Account, contract: string, keys: readonly SigningKey[]): boolean {
+function includesCalls(scope: CallScope, transaction: Transaction): boolean {
+  return listCalls(transaction).every(({ contract, action }) =>
+    includesEntry(scope, `${contract}:${action}`),
+  );
+}
+
+function canSign(account: Account, transaction: Transaction, keys: readonly SigningKey[]): boolean {
   const scopes = keys.map(({ publicKey }) => account.keys.find((key) => key.public_key === publicKey)?.scope);
   const [first] = scopes;
   if (scopes.length === 1 && typeof first === "object")
-    return first.session.contract === contract && first.session.expiry_slot > account.slot;
+    return includesCalls(first.session, transaction) && first.session.expiry_slot > account.slot;
   return scopes.length >= account.threshold && scopes.every((scope) => scope === "full");
 }
 

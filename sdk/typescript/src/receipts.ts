@@ -1,12 +1,15 @@
 /** Receipts in which a node has sent bytes in hex. */
 
+import { listCalls } from "./calls.js";
 import type { Client } from "./client.js";
 import { MeterchainError } from "./errors.js";
 import type { Receipt } from "./models.js";
 
-export function hasHexField({ args_hex, return_value_hex, events }: Receipt): boolean {
+export function hasHexField(receipt: Receipt): boolean {
   return (
-    (args_hex ?? return_value_hex) !== undefined || events.some(({ data_hex }) => data_hex !== undefined)
+    listCalls(receipt).some(
+      ({ args_hex, return_value_hex }) => (args_hex ?? return_value_hex) !== undefined,
+    ) || receipt.events.some(({ data_hex }) => data_hex !== undefined)
   );
 }
 

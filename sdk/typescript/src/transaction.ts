@@ -4,17 +4,18 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { base64, hex } from "@scure/base";
 
-import { decodeValue } from "./abi/decode.js";
+import { Decoder, decodeValue } from "./abi/decode.js";
 import { encodeValue } from "./abi/encode.js";
 import { parseValue } from "./abi/parse.js";
 import { createStructType } from "./abi/schema.js";
+import { BYTES_32, encodeAuthorization, skipAuthorization } from "./authorization.js";
+import { listCalls } from "./calls.js";
 import { MeterchainError } from "./errors.js";
 import type { SigningKey } from "./keys.js";
 import type { SignedTransaction } from "./models.js";
 
 export const MAX_TRANSACTION_BYTES = 576 * 1024;
-export const ED25519_SCHEME = 1;
-export const BYTES_32 = { array: { element: "u8", length: 32 } } as const;
+export { BYTES_32 };
 
 /** The format of a value whose extension is empty, and that of any other; see `docs/reference/protocol.md`. */
 const BASE_VERSION = 1;
@@ -36,18 +37,22 @@ const TRANSACTION_TYPE = createStructType("Transaction", [
   { name: "salt", type: "u64" },
 ]);
 
-const OPTIONS_TYPE = createStructType("TransactionOptions", [
-  { name: "sponsor", type: { option: "name" } },
-  { name: "abi_fingerprint", type: { option: { array: { element: "u8", length: 8 } } } },
-]);
+const SPONSOR_TYPE = { option: "name" } as const;
+const FINGERPRINT_TYPE = { option: { array: { element: "u8", length: 8 } } } as const;
 
-const IDENTITY_TYPE = createStructType("Transaction", [
+const IDENTITY_START_TYPE = createStructType("Transaction", [
   { name: "version", type: "u8" },
   { name: "sender", type: "name" },
   { name: "call_count", type: "u8" },
+]);
+
+const CALL_TYPE = createStructType("Transaction", [
   { name: "contract", type: "name" },
   { name: "action", type: "name" },
   { name: "args", type: { list: "u8" } },
+]);
+
+const IDENTITY_END_TYPE = createStructType("Transaction", [
   { name: "expiry_slot", type: "u64" },
   { name: "salt", type: "u64" },
 ]);
@@ -57,62 +62,65 @@ const TERMS_TYPE = createStructType("Transaction", [
   { name: "incarnation", type: "u32" },
 ]);
 
-const AUTHORIZATIONS_TYPE = {
-  list: createStructType("Authorization", [
-    { name: "scheme", type: "u8" },
-    { name: "public_key", type: BYTES_32 },
-    { name: "signature", type: { array: { element: "u8", length: 64 } } },
-  ]),
-};
-
-const SIGNED_TRANSACTION_TYPE = createStructType("SignedTransaction", [
-  { name: "body", type: TRANSACTION_TYPE },
-  { name: "authorizations", type: AUTHORIZATIONS_TYPE },
-]);
-
-const EXTENDED_TRANSACTION_TYPE = createStructType("SignedTransaction", [
-  { name: "body", type: TRANSACTION_TYPE },
-  { name: "options", type: OPTIONS_TYPE },
-  { name: "authorizations", type: AUTHORIZATIONS_TYPE },
-]);
-
-const IDENTITY_TRANSACTION_TYPE = createStructType("SignedTransaction", [
-  { name: "identity", type: IDENTITY_TYPE },
-  { name: "terms", type: TERMS_TYPE },
-  { name: "options", type: OPTIONS_TYPE },
-  { name: "authorizations", type: AUTHORIZATIONS_TYPE },
-]);
-
 const unsentTransactions = new WeakSet<SignedTransaction>();
 
-export interface Transaction {
-  sender: string;
+export interface TransactionCall {
   contract: string;
   action: string;
   /** Borsh. */
   args: Uint8Array;
+  /** The 8-byte fingerprint of the action that `args` were encoded for. It needs protocol version 2. */
+  abi_fingerprint?: Uint8Array | undefined;
+}
+
+export interface Transaction extends TransactionCall {
+  sender: string;
+  /** The calls that run before the transaction's own. They need `incarnation`. */
+  leading_calls?: TransactionCall[] | undefined;
   max_cpu_us: number | bigint;
   expiry_slot: number | bigint;
   /** Random by default. */
   salt?: bigint;
-  /** The account that pays in place of the sender. It needs protocol version 2, like the next field. */
+  /** The account that pays in place of the sender. It needs protocol version 2. */
   sponsor?: string | undefined;
-  /** The 8-byte fingerprint of the action that `args` were encoded for. */
-  abi_fingerprint?: Uint8Array | undefined;
   /**
    * The chain's incarnation, which needs protocol version 5. With it, `salt` is an idempotency key: transactions with
-   * the same sender, contract, action, arguments, expiry and salt have one id, so at most one of them runs.
+   * the same sender, calls, expiry and salt have one id, so at most one of them runs.
    */
   incarnation?: number | undefined;
 }
 
 /** Returns the encoding of `transaction`, and the hash from which its id is taken if that is not its digest. */
 function encodeBody(transaction: Transaction, salt: bigint): { body: Uint8Array; identityHash?: Uint8Array } {
-  const { sponsor = null, abi_fingerprint = null, incarnation, max_cpu_us, ...fields } = transaction;
-  const options = encodeValue(OPTIONS_TYPE, { sponsor, abi_fingerprint }, "transaction");
+  const {
+    sponsor = null,
+    abi_fingerprint = null,
+    incarnation,
+    max_cpu_us,
+    leading_calls = [],
+    ...fields
+  } = transaction;
+  const calls = listCalls(transaction);
+  const options = concatBytes(
+    encodeValue(SPONSOR_TYPE, sponsor, "transaction.sponsor"),
+    ...calls.map((call) =>
+      encodeValue(FINGERPRINT_TYPE, call.abi_fingerprint ?? null, "transaction.abi_fingerprint"),
+    ),
+  );
   if (incarnation !== undefined) {
-    const version = IDENTITY_VERSION;
-    const identity = encodeValue(IDENTITY_TYPE, { ...fields, version, call_count: 1, salt }, "transaction");
+    const { sender, contract, action, args, ...end } = fields;
+    const start = { version: IDENTITY_VERSION, sender, call_count: calls.length };
+    const identity = concatBytes(
+      encodeValue(IDENTITY_START_TYPE, start, "transaction"),
+      ...[...leading_calls, { contract, action, args }].map((call) =>
+        encodeValue(
+          CALL_TYPE,
+          { contract: call.contract, action: call.action, args: call.args },
+          "transaction",
+        ),
+      ),
+      encodeValue(IDENTITY_END_TYPE, { ...end, salt }, "transaction"),
+    );
     return {
       body: concatBytes(
         identity,
@@ -122,6 +130,8 @@ function encodeBody(transaction: Transaction, salt: bigint): { body: Uint8Array;
       identityHash: sha256(concatBytes(ID_DOMAIN, identity)),
     };
   }
+  if (leading_calls.length > 0)
+    throw new MeterchainError("malformed", "several calls in one transaction need protocol version 5");
   const isExtended = sponsor !== null || abi_fingerprint !== null;
   const version = isExtended ? EXTENDED_VERSION : BASE_VERSION;
   const base = encodeValue(TRANSACTION_TYPE, { ...fields, max_cpu_us, version, salt }, "transaction");
@@ -140,14 +150,11 @@ export async function signTransaction(
   );
   const digest = sha256(concatBytes(DIGEST_DOMAIN, body));
   const message = sha256(concatBytes(AUTHORIZATION_DOMAIN, parseValue(BYTES_32, chainId, "chainId"), digest));
-  const authorizations = await Promise.all(
-    keys.map(async (key) => ({
-      scheme: ED25519_SCHEME,
-      public_key: key.publicKey,
-      signature: await key.signMessage(message),
-    })),
-  );
-  const bytes = concatBytes(body, encodeValue(AUTHORIZATIONS_TYPE, authorizations, "keys"));
+  const authorizations = [];
+  // A browser allows one WebAuthn request at a time.
+  for (const key of keys)
+    authorizations.push(encodeAuthorization(key.publicKey, await key.signMessage(message)));
+  const bytes = concatBytes(body, encodeValue("u32", keys.length), ...authorizations);
   if (bytes.length > MAX_TRANSACTION_BYTES) {
     throw new MeterchainError(
       "malformed",
@@ -178,28 +185,38 @@ export function markAsSent(transaction: SignedTransaction): boolean {
 export function decodeTransaction({
   transaction,
 }: Pick<SignedTransaction, "transaction">): Transaction & { salt: bigint } {
-  const bytes = base64.decode(transaction);
-  const { fields, options } = decodeFields(bytes);
-  return {
-    ...fields,
-    ...(options?.sponsor && { sponsor: options.sponsor }),
-    ...(options?.abi_fingerprint && { abi_fingerprint: options.abi_fingerprint }),
-  };
+  const decoder = new Decoder(base64.decode(transaction));
+  const version = decoder.peekByte();
+  const body = version === IDENTITY_VERSION ? readIdentityFormat(decoder) : readBaseFormat(decoder);
+  if (version !== BASE_VERSION) {
+    const sponsor = decoder.read(SPONSOR_TYPE);
+    if (sponsor) body.sponsor = sponsor;
+    for (const call of listCalls(body)) {
+      const fingerprint = decoder.read(FINGERPRINT_TYPE);
+      if (fingerprint) call.abi_fingerprint = fingerprint;
+    }
+  }
+  decoder.readList(skipAuthorization);
+  decoder.checkConsumed();
+  return body;
 }
 
-function decodeFields(bytes: Uint8Array) {
-  if (bytes[0] === IDENTITY_VERSION) {
-    const { identity, terms, options } = decodeValue(IDENTITY_TRANSACTION_TYPE, bytes);
-    const { sender, contract, action, args, expiry_slot, salt } = identity;
-    return { fields: { sender, contract, action, args, expiry_slot, salt, ...terms }, options };
-  }
-  const { body, options } =
-    bytes[0] === EXTENDED_VERSION
-      ? decodeValue(EXTENDED_TRANSACTION_TYPE, bytes)
-      : { ...decodeValue(SIGNED_TRANSACTION_TYPE, bytes), options: undefined };
-  const { version, ...fields } = body;
+function readBaseFormat(decoder: Decoder): Transaction & { salt: bigint } {
+  const { version, ...fields } = decoder.read(TRANSACTION_TYPE);
   checkVersion("transaction", version);
-  return { fields, options };
+  return fields;
+}
+
+function readIdentityFormat(decoder: Decoder): Transaction & { salt: bigint } {
+  const { sender, call_count } = decoder.read(IDENTITY_START_TYPE);
+  const leading_calls = Array.from({ length: call_count - 1 }, () => decoder.read(CALL_TYPE));
+  return {
+    sender,
+    ...(leading_calls.length > 0 && { leading_calls }),
+    ...decoder.read(CALL_TYPE),
+    ...decoder.read(IDENTITY_END_TYPE),
+    ...decoder.read(TERMS_TYPE),
+  };
 }
 
 /** Returns `transaction` with the id of `original`, if any, so that at most one of them runs. */

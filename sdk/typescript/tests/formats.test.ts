@@ -52,6 +52,42 @@ describe("the golden files of the Rust tests", () => {
     scope: { session: { contract: "arcade", expiry_slot: 4_000_000_000 } },
   };
 
+  test("several calls have their encoding and their id", async () => {
+    const transaction = base64.encode(Uint8Array.of(...readGolden("v5_several_calls"), 0, 0, 0, 0));
+    const body = decodeTransaction({ transaction });
+    expect(body.leading_calls?.map((call) => call.abi_fingerprint?.[0])).toEqual([undefined, 1]);
+    const id = hex.encode(readGolden("v5_several_calls_id"));
+    expect(await signTransaction(chain.chain_id, body, [])).toEqual({ id, transaction });
+  });
+
+  test("a session key lists its calls", () => {
+    const session = { calls: ["probe", "callee:run", "arcade:roll"], expiry_slot: (2n ** 64n - 1n) as never };
+    const { encodedArgs } = createAddKeyAction({ ...sessionKey, scope: { session } });
+    expect(hex.encode(readGolden("v5_call_scopes")).slice(0, 2 * encodedArgs.length)).toBe(
+      hex.encode(encodedArgs),
+    );
+  });
+
+  test("a passkey's authorization has its assertion", async () => {
+    const bytes = readGolden("v5_passkey_transaction");
+    const body = decodeTransaction({ transaction: base64.encode(bytes) });
+    const public_key = hex.encode(body.args.subarray(0, 33));
+    expect(
+      createAddKeyAction({ public_key: formatPublicKey(public_key), scope: "full" }).encodedArgs,
+    ).toEqual(body.args);
+    const start = base64.decode((await signTransaction(chain.chain_id, body, [])).transaction).length;
+    const [key, signature, data] = [start + 33, start + 97, start + 138];
+    const passkey = {
+      publicKey: hex.encode(bytes.subarray(start, key)),
+      signMessage: () => ({
+        signature: bytes.subarray(key, signature),
+        authenticatorData: bytes.subarray(signature + 4, data),
+        clientData: bytes.subarray(data + 4),
+      }),
+    };
+    expect((await signTransaction(chain.chain_id, body, [passkey])).transaction).toBe(base64.encode(bytes));
+  });
+
   test("signing reproduces the transaction and its id", async () => {
     const body = decodeTransaction(goldenTransaction);
     expect(body).toMatchObject({

@@ -4,6 +4,7 @@ import {
   ApiError,
   type ChainInfo,
   formatPublicKey,
+  isPasskey,
   listScopeEntries,
 } from "@meterchain/client";
 import { useCallback, useState } from "preact/hooks";
@@ -15,7 +16,7 @@ import { omitOutdated, useQuery } from "../common/query.js";
 import { AccountHistory } from "./account-history.js";
 import { RolePanel, SponsoredWindows, SponsorshipPanel } from "./account-roles.js";
 import { OwedCalls } from "./calls.js";
-import { type Column, Link, REFRESH_INTERVAL_MS, Table } from "./components.js";
+import { type Column, formatCalls, Link, REFRESH_INTERVAL_MS, Table } from "./components.js";
 import { RefillChart } from "./refill-chart.js";
 
 /** The account's latest action among this many transactions gives the preset limit. */
@@ -26,11 +27,11 @@ async function loadPresetLimit(name: string) {
   const { transactions } = await client.getAccountHistory(name, { limit: ACTION_SEARCH_LIMIT });
   const latest = transactions.find(({ sender, contract }) => sender === name && contract !== "system");
   if (!latest) return undefined;
-  const { contract, action, args } = latest;
+  const { contract, action, args, leading_calls: leadingActions } = latest;
   try {
-    const simulation = await client.simulateAction(name, { contract, action, args });
+    const simulation = await client.simulateAction(name, { contract, action, args, leadingActions });
     if (simulation.outcome !== "executed") return undefined;
-    return { label: `${contract}.${action}`, limitUs: simulation.suggested_max_cpu_us };
+    return { label: formatCalls(latest), limitUs: simulation.suggested_max_cpu_us };
   } catch (error) {
     // The account is banned, or the contract has changed.
     if (error instanceof ApiError && !error.retryable) return undefined;
@@ -62,6 +63,7 @@ export function AccountPage({ id, chain: { parameters } }: { id: string; chain: 
   );
   const keyColumns: Column<AccountKey>[] = [
     { title: "Public key", renderCell: (key) => <code>{formatPublicKey(key.public_key)}</code> },
+    { title: "Kind", renderCell: (key) => (isPasskey(key.public_key) ? "passkey" : "Ed25519") },
     {
       title: "Scope",
       renderCell: ({ scope }) =>

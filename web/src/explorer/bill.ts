@@ -35,7 +35,7 @@ export function describeBill(
   if (cpu_us < resource_us)
     return `The bill stops at the sender's limit. The sender's next bills collect the other ${formatMicroseconds(resource_us - cpu_us)} of the resource charge.`;
   if (cpu_us === resource_us)
-    return "The bill is the resource charge for bytes, keys and code, because the metered CPU time was not higher. The fuel band does not bound this charge.";
+    return "The bill is the resource charge for bytes, keys, code and passkeys, because the metered CPU time was not higher. The fuel band does not bound this charge.";
   if (cpu_us > ceilingUs)
     return `The bill is the resource charge plus ${formatMicroseconds(cpu_us - resource_us)} that the sender's earlier transactions left unpaid. The fuel band bounds neither.`;
   return "The bill is the greater of the metered CPU time, which the fuel band bounds, and the resource charge with any amount that the sender's earlier transactions left unpaid.";

@@ -7,6 +7,7 @@ import { formatInteger, formatMicroseconds, formatTime } from "../common/format.
 import { useQuery } from "../common/query.js";
 import {
   describeCause,
+  formatCalls,
   Details,
   FilterInput,
   Link,
@@ -58,8 +59,8 @@ export function BlockPage({ id }: { id: string }) {
 
 /** Returns whether each word of `filter` is in a column of the receipt's row. */
 function matchesFilter(receipt: Receipt, filter: string): boolean {
-  const { sender, contract, action, outcome, sponsor = "" } = receipt;
-  const text = `${sender} ${contract}.${action} ${outcome}: ${describeCause(receipt) ?? ""} ${sponsor} ${receipt.failed_calls ? "failed calls:" : ""}`;
+  const { sender, outcome, sponsor = "" } = receipt;
+  const text = `${sender} ${formatCalls(receipt)} ${outcome}: ${describeCause(receipt) ?? ""} ${sponsor} ${receipt.failed_calls ? "failed calls:" : ""}`;
   return filter
     .split(/\s+/)
     .every((word) => text.includes(word) || matchesShortId(receipt, word.replace(/^0x/, "")));

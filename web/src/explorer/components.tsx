@@ -1,4 +1,4 @@
-import { type ChainInfo, formatJson, type NodeStatus, type Receipt } from "@meterchain/client";
+import { type ChainInfo, formatJson, listCalls, type NodeStatus, type Receipt } from "@meterchain/client";
 import { type ComponentChildren, Fragment } from "preact";
 import { useCallback, useState } from "preact/hooks";
 
@@ -213,6 +213,12 @@ export function OutcomeBadge({ receipt }: { receipt: Receipt }) {
   );
 }
 
+export function formatCalls(receipt: Receipt): string {
+  return listCalls(receipt)
+    .map(({ contract, action }) => `${contract}.${action}`)
+    .join(" + ");
+}
+
 export const RECEIPT_COLUMNS = {
   id: {
     title: "Transaction",
@@ -221,7 +227,7 @@ export const RECEIPT_COLUMNS = {
     ),
   },
   sender: { title: "Sender", renderCell: ({ sender }) => <Link to="accounts" id={sender} /> },
-  action: { title: "Action", renderCell: ({ contract, action }) => `${contract}.${action}` },
+  action: { title: "Action", renderCell: formatCalls },
   outcome: { title: "Outcome", renderCell: (receipt) => <OutcomeBadge receipt={receipt} /> },
   charge: {
     title: "Charged",

@@ -10,6 +10,7 @@ import { BlockPage } from "./block.js";
 import { CallPage } from "./calls.js";
 import type { PageProps } from "./components.js";
 import { ContractPage } from "./contract.js";
+import { KeyPage } from "./key.js";
 import { OverviewPage } from "./overview.js";
 import { useRoute } from "./route.js";
 import { isShortId } from "./short-id.js";
@@ -23,6 +24,7 @@ const PAGES = new Map<string, ComponentType<PageProps>>([
   ["blocks", BlockPage],
   ["calls", CallPage],
   ["contracts", ContractPage],
+  ["keys", KeyPage],
   ["transactions", TransactionPage],
 ]);
 
@@ -31,6 +33,7 @@ const loadChain = () => client.getChain();
 function findRoute(searchText: string): string {
   const text = searchText.trim().toLowerCase();
   if (text === "") return "#/";
+  if (/^mcpk1[0-9a-z]{40,}$/.test(text)) return `#/keys/${text}`;
   if (isShortId(text)) return `#/transactions/${encodeURIComponent(text)}`;
   if (/^[0-9a-f]{66}$/.test(text)) return `#/calls/${text}`;
   // No account name is this long, so a mistyped id is reported as one.
@@ -52,7 +55,7 @@ function SearchForm() {
       <input
         type="search"
         aria-label="Search"
-        placeholder="Account, block height or transaction id"
+        placeholder="Account, public key, block height or transaction id"
         value={text}
         onInput={(event) => setText(event.currentTarget.value)}
       />

@@ -1,4 +1,11 @@
-import type { ChainInfo, EpochInfo, Receipt, RecordedInput } from "@meterchain/client";
+import {
+  type ChainInfo,
+  type EpochInfo,
+  type LeadingCall,
+  listCalls,
+  type Receipt,
+  type RecordedInput,
+} from "@meterchain/client";
 import { useCallback } from "preact/hooks";
 
 import { client } from "../common/client.js";
@@ -37,6 +44,22 @@ const INPUT_COLUMNS: Column<[number, RecordedInput]>[] = [
 const EVENT_COLUMNS: Column<Receipt["events"][number]>[] = [
   { title: "Event", renderCell: (event) => `${event.contract}.${event.name}` },
   { title: "Data", renderCell: (event) => <JsonValue value={event.data} undecodedHex={event.data_hex} /> },
+];
+
+type CallRow = [index: number, call: Omit<LeadingCall, "event_count">];
+
+const CALL_COLUMNS: Column<CallRow>[] = [
+  { title: "Index", renderCell: ([index]) => index },
+  { title: "Contract", renderCell: ([, { contract }]) => <Link to="contracts" id={contract} /> },
+  { title: "Action", renderCell: ([, { action }]) => action },
+  {
+    title: "Arguments",
+    renderCell: ([, call]) => <JsonValue value={call.args} undecodedHex={call.args_hex} />,
+  },
+  {
+    title: "Return value",
+    renderCell: ([, call]) => <JsonValue value={call.return_value} undecodedHex={call.return_value_hex} />,
+  },
 ];
 
 function formatInput(input: RecordedInput): string {
@@ -123,6 +146,9 @@ function BillingPanel({ receipt }: { receipt: Receipt }) {
 }
 
 function ReceiptDetails({ receipt, slotDurationUs }: { receipt: Receipt; slotDurationUs: number }) {
+  const { leading_calls, failed_call_index, error_details } = receipt;
+  const calls = listCalls(receipt);
+  const failedCall = calls[failed_call_index ?? -1];
   return (
     <>
       <Panel title="Receipt">
@@ -133,20 +159,31 @@ function ReceiptDetails({ receipt, slotDurationUs }: { receipt: Receipt; slotDur
             "Final in block": <Link to="blocks" id={receipt.height} />,
             "Block time": formatTime(receipt.slot * slotDurationUs),
             Sender: <Link to="accounts" id={receipt.sender} />,
-            Contract:
-              receipt.contract === "system" ? "system" : <Link to="contracts" id={receipt.contract} />,
-            Action: receipt.action,
-            Arguments: <JsonValue value={receipt.args} undecodedHex={receipt.args_hex} />,
-            ...(receipt.error_details
-              ? { "Error details": <JsonValue value={receipt.error_details} /> }
-              : {
-                  "Return value": (
-                    <JsonValue value={receipt.return_value} undecodedHex={receipt.return_value_hex} />
-                  ),
-                }),
+            ...(!leading_calls && {
+              Contract:
+                receipt.contract === "system" ? "system" : <Link to="contracts" id={receipt.contract} />,
+              Action: receipt.action,
+              Arguments: <JsonValue value={receipt.args} undecodedHex={receipt.args_hex} />,
+            }),
+            ...(failedCall && {
+              "Failed call": `${String(failed_call_index)}: ${failedCall.contract}.${failedCall.action}`,
+            }),
+            ...(error_details && { "Error details": <JsonValue value={error_details} /> }),
+            ...(!error_details &&
+              !leading_calls && {
+                "Return value": (
+                  <JsonValue value={receipt.return_value} undecodedHex={receipt.return_value_hex} />
+                ),
+              }),
           }}
         />
       </Panel>
+      {leading_calls && (
+        <Panel title="Calls">
+          <Table columns={CALL_COLUMNS} rows={[...calls.entries()]} />
+          <p class="note">They ran in this order, and the transaction keeps the writes of all or of none.</p>
+        </Panel>
+      )}
       <ReceiptCalls receipt={receipt} />
       <div class="columns">
         <BillingPanel receipt={receipt} />

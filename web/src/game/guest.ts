@@ -1,6 +1,13 @@
 /** The guest account whose full key this browser keeps. `meterchain account serve-sign-up` creates it. */
 
-import { type Account, type ChainInfo, SecretKey, type Signer } from "@meterchain/client";
+import {
+  type Account,
+  type ChainInfo,
+  Passkey,
+  SecretKey,
+  type Signer,
+  type SigningKey,
+} from "@meterchain/client";
 
 import { BASE_URL, client } from "../common/client.js";
 import { loadOptionalAccount } from "./accounts.js";
@@ -68,7 +75,7 @@ export function isGuestName(name: string): boolean {
   return name.startsWith(NAME_PREFIX);
 }
 
-export function isAccountKey({ keys }: Account, { publicKey }: SecretKey): boolean {
+export function isAccountKey({ keys }: Account, { publicKey }: SigningKey): boolean {
   return keys.some(({ public_key, scope }) => public_key === publicKey && scope === "full");
 }
 
@@ -146,7 +153,11 @@ export async function startGuestSession(chain: ChainInfo): Promise<void> {
 
 /** Returns `account` with a full key, if the page has one. */
 export async function findFullSigner(chain: ChainInfo, account: string): Promise<Signer | undefined> {
-  const guest = await loadGuest(chain);
+  const {
+    guests: [guest],
+    passkey,
+  } = await loadKeys(chain);
+  if (passkey?.account === account) return { account, keys: [new Passkey(passkey)] };
   if (guest?.account === account) return { account, keys: [SecretKey.fromHex(guest.key)] };
   return chain.is_devnet ? client.getDevnetSigner(account) : undefined;
 }
@@ -156,6 +167,26 @@ export async function detectSignUpService(): Promise<boolean> {
   const { ok, status } = await fetch(SIGN_UP_URL, { signal: AbortSignal.timeout(SIGN_UP_TIMEOUT_MS) });
   if (status >= 500 || status === 429) throw new Error(UNAVAILABLE_MESSAGE);
   return ok;
+}
+
+/** Asks the sign-up service for an account. Without `name`, the service derives one from the key. */
+export async function requestAccount(
+  publicKey: string,
+  name?: string,
+): Promise<{ account: string; height: number }> {
+  const response = await fetch(SIGN_UP_URL, {
+    method: "POST",
+    headers: { "content-type": "application/json" },
+    body: JSON.stringify({ public_key: publicKey, name }),
+    signal: AbortSignal.timeout(SIGN_UP_TIMEOUT_MS),
+  }).catch((cause: unknown) => {
+    throw new Error(UNAVAILABLE_MESSAGE, { cause });
+  });
+  // A reverse proxy's error page is not meant for a player.
+  const isPlainText =
+    response.headers.get("content-type")?.startsWith("text/plain") && response.status !== 502;
+  if (!response.ok) throw new Error(isPlainText ? await response.text() : UNAVAILABLE_MESSAGE);
+  return (await response.json()) as { account: string; height: number };
 }
 
 /**
@@ -171,19 +202,7 @@ export async function createGuest(chain: ChainInfo): Promise<void> {
     return first;
   });
   if (guest.account) return;
-  const response = await fetch(SIGN_UP_URL, {
-    method: "POST",
-    headers: { "content-type": "application/json" },
-    body: JSON.stringify({ public_key: SecretKey.fromHex(guest.key).publicKey }),
-    signal: AbortSignal.timeout(SIGN_UP_TIMEOUT_MS),
-  }).catch((cause: unknown) => {
-    throw new Error(UNAVAILABLE_MESSAGE, { cause });
-  });
-  // A reverse proxy's error page is not meant for a player.
-  const isPlainText =
-    response.headers.get("content-type")?.startsWith("text/plain") && response.status !== 502;
-  if (!response.ok) throw new Error(isPlainText ? await response.text() : UNAVAILABLE_MESSAGE);
-  const { account, height } = (await response.json()) as { account: string; height: number };
+  const { account, height } = await requestAccount(SecretKey.fromHex(guest.key).publicKey);
   // A key that was loaded during the request has replaced this one. The new account is still empty.
   if (!(await updateGuest(chain, guest.key, { account }))) throw new Error(REPLACED_KEY_MESSAGE);
   // The service may use a node that is ahead of the page's.

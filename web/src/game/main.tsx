@@ -10,6 +10,7 @@ import { abi } from "./abi.js";
 import { downloadKey, findFullSigner } from "./guest.js";
 import { findLegacyGuest, importLegacyKeys } from "./legacy-keys.js";
 import { AVAILABILITY_REFRESH_INTERVAL_MS, PlayerView } from "./player.js";
+import { DevicesPanel, PasskeyPanel, RecoveryLinkPanel } from "./passkey-panels.js";
 import { ReturningGuestPanel } from "./returning-guest.js";
 import { CONTRACT_NAME, type GameContext, replaceSession, type Session, useSession } from "./session.js";
 import { SignInForm } from "./sign-in.js";
@@ -57,6 +58,7 @@ function Game({ chain, arcade }: Omit<GameContext, "session">) {
   return (
     <>
       <StaleNotice status={status} chain={chain} />
+      <RecoveryLinkPanel chain={chain} />
       {session ? (
         <>
           <SaveKeyNotice chain={chain} session={session} />
@@ -67,6 +69,7 @@ function Game({ chain, arcade }: Omit<GameContext, "session">) {
             session={session}
             isLive={isLive(status)}
           />
+          <DevicesPanel chain={chain} session={session} />
           <div>
             <button onClick={() => endSession(session)}>End session</button>
           </div>
@@ -75,6 +78,7 @@ function Game({ chain, arcade }: Omit<GameContext, "session">) {
       ) : (
         <>
           <ErrorAlert error={keyRemoval.error && KEPT_KEY_MESSAGE} />
+          <PasskeyPanel chain={chain} />
           <SignUpPanel chain={chain} />
           <SignInForm chain={chain} />
           <ReturningGuestPanel chain={chain} />

@@ -18,6 +18,16 @@ const MESSAGES = new Map([
     "The game has no room for more items, so you got none and paid no coins. Tell the arcade's staff.",
   ],
   ["too_many_keys", "This account has too many sessions. End one, or wait up to an hour for one to expire."],
+  ["passkey_cancelled", "No passkey was used. Try again when you are ready."],
+  ["passkey_exists", "That device has your passkey already. Choose another phone or a security key."],
+  [
+    "passkey_failed",
+    "This browser cannot use a passkey here. Open the game over HTTPS in a current browser.",
+  ],
+  [
+    "unknown_passkey",
+    "That passkey no longer belongs to an account. Choose another, or ask the arcade's staff for a recovery link.",
+  ],
   ["unknown_contract", "The game is not installed on this chain. Tell the arcade's staff."],
   ["wrong_chain", "This address now serves another chain. Reload the page."],
   [

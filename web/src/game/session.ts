@@ -1,6 +1,6 @@
 /** The page's session key, shared by its tabs. It can call only the game's contract. */
 
-import { type Account, type ChainInfo, type Contract, SecretKey } from "@meterchain/client";
+import { type Account, type ChainInfo, type Contract, includesEntry, SecretKey } from "@meterchain/client";
 import { useMemo } from "preact/hooks";
 
 import type { abi } from "./abi.js";
@@ -55,7 +55,7 @@ export async function checkKeyStatus(
 ): Promise<KeyStatus> {
   const scope = account.keys.find((key) => key.public_key === session.keys[0].publicKey)?.scope;
   const knownExpirySlot = findRecord(await loadKeys(chain), session)?.expirySlot;
-  if (typeof scope === "object" && scope.session.contract === CONTRACT_NAME) {
+  if (typeof scope === "object" && includesEntry(scope.session, CONTRACT_NAME)) {
     const expirySlot = scope.session.expiry_slot;
     if (expirySlot !== knownExpirySlot)
       await updateKeys(chain, (keys) => Object.assign(findRecord(keys, session) ?? {}, { expirySlot }));

@@ -18,6 +18,7 @@ import {
 } from "./guest.js";
 import { BANNED_MESSAGE, describeSignInError } from "./messages.js";
 import { CONTRACT_NAME, type KeyStatus, replaceSession, type Session } from "./session.js";
+import { useStoredKeys } from "./storage.js";
 import { useTask } from "./task.js";
 
 /** Does nothing unless the page has a full key of the account. */
@@ -87,7 +88,7 @@ interface ApprovalProps {
 
 export function ApprovalRequest({ chain, session, keyStatus }: ApprovalProps) {
   const { isRunning, error, runTask } = useTask();
-  const isGuest = useGuest(chain).account === session.account;
+  const isOwner = [useGuest(chain).account, useStoredKeys(chain).passkey?.account].includes(session.account);
   const command = [
     `meterchain account add-session-key ${session.account} --contract ${CONTRACT_NAME}`,
     `--public-key ${formatPublicKey(session.keys[0].publicKey)}`,
@@ -108,19 +109,19 @@ export function ApprovalRequest({ chain, session, keyStatus }: ApprovalProps) {
   return (
     <section class="panel offer sign-in rare">
       <h1>{keyStatus === "new" ? "Approve the session key" : "Your session has expired"}</h1>
-      {!isGuest && (
+      {!isOwner && (
         <>
           <p class="note">Run this where your key file is, and the game starts by itself.</p>
           <pre>{command.join(" \\\n    ")}</pre>
         </>
       )}
-      {(isGuest || chain.is_devnet) && (
+      {(isOwner || chain.is_devnet) && (
         <button
           class="primary"
           disabled={isRunning}
           onClick={() => runTask(() => approveSession(chain, session).then(reloadQueries))}
         >
-          {isGuest ? "Renew the session" : "Approve with the devnet key"}
+          {isOwner ? "Renew the session" : "Approve with the devnet key"}
         </button>
       )}
       <ErrorAlert error={describeSignInError(error, chain)} />

@@ -1,6 +1,6 @@
 /** The keys that the game keeps in this browser, as one record for each chain. Every component in every tab follows it. */
 
-import type { ChainInfo } from "@meterchain/client";
+import type { ChainInfo, PasskeyRecord } from "@meterchain/client";
 import { useEffect, useState } from "preact/hooks";
 
 import { type Entries, parseEntry } from "../../../sdk/typescript/src/storage/entry-store.js";
@@ -32,6 +32,8 @@ export interface StoredKeys {
   /** The page uses the first. Only an import adds others. */
   guests: GuestRecord[];
   session?: SessionRecord | undefined;
+  /** The passkey that this browser used last. */
+  passkey?: PasskeyRecord & { account: string };
   /** The public keys that have been imported, because a crash can undo the removal of their source. */
   importedKeys: string[];
 }

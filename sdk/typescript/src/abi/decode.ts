@@ -44,7 +44,8 @@ export function decodeRow(
   return Object.fromEntries(entries);
 }
 
-class Decoder {
+/** Reads consecutive values, for the formats that no {@link AbiType} describes. */
+export class Decoder {
   readonly #bytes: Uint8Array;
   readonly #view: DataView;
   #offset = 0;
@@ -60,6 +61,21 @@ class Decoder {
 
   checkConsumed(): void {
     if (!this.isAtEnd()) throw new AbiError(`expected ${this.#offset} bytes, got ${this.#bytes.length}`);
+  }
+
+  peekByte(): number | undefined {
+    return this.#bytes[this.#offset];
+  }
+
+  read<const T extends AbiType>(type: T): AbiValue<T> {
+    return this.readValue(type) as AbiValue<T>;
+  }
+
+  /** Reads a count, and then each item with `readItem`. */
+  readList<T>(readItem: (decoder: Decoder) => T): T[] {
+    const length = this.read("u32");
+    this.#checkAvailable(length);
+    return Array.from({ length }, () => readItem(this));
   }
 
   readValue(type: AbiType): unknown {
@@ -79,7 +95,7 @@ class Decoder {
     }
     const length = "list" in type ? Number(this.#readInteger("u32")) : type.array.length;
     const element = getElementType(type);
-    if (element === "u8") return new Uint8Array(this.#readBytes(length));
+    if (element === "u8") return new Uint8Array(this.readBytes(length));
     // Every element occupies at least one byte, which bounds the allocation.
     this.#checkAvailable(length);
     return Array.from({ length }, () => this.readValue(element));
@@ -106,7 +122,7 @@ class Decoder {
   }
 
   #readText(lengthType: IntegerType): string {
-    const bytes = this.#readBytes(Number(this.#readInteger(lengthType)));
+    const bytes = this.readBytes(Number(this.#readInteger(lengthType)));
     try {
       return UTF8_DECODER.decode(bytes);
     } catch (cause) {
@@ -114,7 +130,7 @@ class Decoder {
     }
   }
 
-  #readBytes(byteCount: number): Uint8Array {
+  readBytes(byteCount: number): Uint8Array {
     this.#checkAvailable(byteCount);
     this.#offset += byteCount;
     return this.#bytes.subarray(this.#offset - byteCount, this.#offset);

@@ -18,7 +18,7 @@ const MAX_RECORD_AGE_MS = 86_400_000;
 /** A tenth of the characters that browsers allow in a `Storage`. */
 const MAX_REPLACEMENTS_LENGTH = 500_000;
 
-export type Intent = Pick<Transaction, "sender" | "contract" | "action" | "args">;
+export type Intent = Pick<Transaction, "sender" | "contract" | "action" | "args" | "leading_calls">;
 
 export interface StoredTransaction extends SignedTransaction {
   chainId: string;
@@ -52,9 +52,15 @@ interface ReplacementRecord {
 }
 
 export function hashIntent(intent: Intent): string {
-  const { sender, contract, action } = intent;
+  const { sender, contract, action, leading_calls = [] } = intent;
+  // No name has a colon, so a leading call cannot pass for the last one.
+  const leadingText = leading_calls
+    .map((call) => `${call.contract}:${call.action}:${hex.encode(call.args)} `)
+    .join("");
   return hex.encode(
-    sha256(concatBytes(utf8ToBytes(`${sender} ${contract} ${action} `), removeChangeGuard(intent))),
+    sha256(
+      concatBytes(utf8ToBytes(`${sender} ${leadingText}${contract} ${action} `), removeChangeGuard(intent)),
+    ),
   );
 }
 

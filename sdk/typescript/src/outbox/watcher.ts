@@ -1,6 +1,7 @@
 /** Reports the stored transactions of all tabs to the application, and resends each until it is decided. */
 
 import { UnknownOutcomeError } from "../errors.js";
+import { listCalls } from "../calls.js";
 import type { SignedTransaction } from "../models.js";
 import { ignoreStorageError } from "../storage/entry-store.js";
 import { Submission } from "../submission.js";
@@ -81,14 +82,19 @@ export class Watcher {
     if (chainId !== this.#chainId || call.isPruned || !this.#isActive()) return;
     // A retry has the same id under another call.
     if (previous && (previous.callId === call.callId || isRefused)) return;
-    const { sender, contract, action, args } = decodeTransaction(call.transaction);
-    if ((this.#options.sender ?? sender) !== sender || (this.#options.contract ?? contract) !== contract)
+    const { sender, contract, action, args, leading_calls } = decodeTransaction(call.transaction);
+    const contracts = listCalls({ contract, leading_calls }).map((entry) => entry.contract);
+    if (
+      (this.#options.sender ?? sender) !== sender ||
+      !contracts.includes(this.#options.contract ?? contract)
+    )
       return;
     const transaction = Object.assign(this.#context.collector.createCopy(call), {
       sender,
       contract,
       action,
       args,
+      ...(leading_calls && { leading_calls }),
     });
     const watched = { callId: call.callId, transaction, isRefused };
     this.#transactions.set(id, watched);

@@ -1,0 +1,188 @@
+/** The game's passkeys, with Chromium's virtual authenticators as a player's devices. */
+
+import { Client, formatPublicKey, isPasskey, SecretKey } from "@meterchain/client";
+import type { Browser, CDPSession, Page } from "playwright-core";
+import { beforeAll, expect, test } from "vitest";
+
+import { BINARY, Devnet } from "../../sdk/typescript/tests/devnet.js";
+import {
+  clickButton,
+  expectText,
+  getField,
+  getRows,
+  launchBrowser,
+  openSecurePage,
+  saveScreenshot,
+  submitSearch,
+} from "./browser.js";
+import { startProgram } from "./process.js";
+
+let devnet: Devnet;
+let client: Client;
+let browser: Browser;
+
+beforeAll(async () => {
+  devnet = await Devnet.start();
+  client = new Client(devnet.urls);
+  await devnet.runCommand("account set-role player1 --create-accounts 5000000 --actions-per-day 100");
+  await devnet.runCommand("account set-role player2 --recover-accounts 5000000 --actions-per-day 100");
+  return () => devnet.stop();
+});
+
+beforeAll(async () => {
+  browser = await launchBrowser();
+  return () => browser.close();
+});
+
+function startService(): Promise<string> {
+  const args = "account serve-sign-up --devnet devnet --sender player1 --listen 127.0.0.1:0".split(" ");
+  return startProgram(devnet.directory, BINARY, args).waitForOutput(/http:[/\d.]+:\d+(?=\/game)/);
+}
+
+async function addAuthenticator(session: CDPSession, transport: "internal" | "usb"): Promise<string> {
+  const { authenticatorId } = await session.send("WebAuthn.addVirtualAuthenticator", {
+    options: {
+      protocol: "ctap2",
+      transport,
+      hasResidentKey: true,
+      hasUserVerification: true,
+      isUserVerified: true,
+    },
+  });
+  return authenticatorId;
+}
+
+/** Opens `url` in a new profile on a device with its own authenticator. */
+async function openDevice(url: string) {
+  const page = await openSecurePage(browser, url);
+  const session = await page.context().newCDPSession(page);
+  await session.send("WebAuthn.enable");
+  return { page, session, authenticatorId: await addAuthenticator(session, "internal") };
+}
+
+async function signUp(page: Page, name: string): Promise<void> {
+  await page.getByLabel("New name").fill(name);
+  await clickButton(page, "Sign up with a passkey");
+}
+
+async function listPasskeys(name: string): Promise<string[]> {
+  return (await client.getAccount(name)).keys.map(({ public_key }) => public_key).filter(isPasskey);
+}
+
+test("a player signs up, adds a second device, and removes the first after losing it", async () => {
+  const url = `${await startService()}/game`;
+  const phone = await openDevice(url);
+  await signUp(phone.page, "player3");
+  await expectText(phone.page.getByRole("alert")).toContain("The name player3 is taken");
+  await signUp(phone.page, " Ann ");
+  await clickButton(phone.page, "Open a pack");
+  await expectText(getField(phone.page, "Items")).toBe("5");
+  await expectText(getField(phone.page, "Player")).toBe("ann");
+  const [phoneKey = ""] = await listPasskeys("ann");
+
+  // The player touches the new device to create its passkey, and then the phone to approve it.
+  const { session, authenticatorId } = phone;
+  const setPresence = (enabled: boolean) =>
+    session.send("WebAuthn.setAutomaticPresenceSimulation", { authenticatorId, enabled });
+  const secondId = await addAuthenticator(session, "usb");
+  await setPresence(false);
+  await phone.page.route(/v1\/simulate/, (route) => setPresence(true).then(() => route.continue()), {
+    times: 1,
+  });
+  await clickButton(phone.page, "Add a device");
+  await expectText(phone.page.getByRole("region", { name: "Devices" })).toContain("ann has 2 passkeys");
+  await saveScreenshot(phone.page, "game-passkeys");
+  expect(await phone.page.locator("main").innerText()).not.toMatch(/mcpk1|[0-9a-f]{32}/);
+
+  // Another account lists the same passkey, and sorts first in the index.
+  const [, laptopKey = ""] = await listPasskeys("ann");
+  await devnet.runCommand(
+    `account create a --allowance-us 5000000 --public-key ${formatPublicKey(laptopKey)}`,
+  );
+  const laptop = await openDevice(url);
+  for (const credential of (await session.send("WebAuthn.getCredentials", { authenticatorId: secondId }))
+    .credentials)
+    await laptop.session.send("WebAuthn.addCredential", {
+      authenticatorId: laptop.authenticatorId,
+      credential,
+    });
+  await session.send("WebAuthn.removeVirtualAuthenticator", { authenticatorId: secondId });
+  await clickButton(laptop.page, "Sign in with a passkey");
+  await expectText(getField(laptop.page, "Player")).toBe("ann");
+  await expectText(getField(laptop.page, "Items")).toBe("5");
+
+  laptop.page.once("dialog", (dialog) => void dialog.accept());
+  await clickButton(laptop.page, "Remove all other devices");
+  await expectText(laptop.page.getByRole("region", { name: "Devices" })).toContain("ann has 1 passkey.");
+  await clickButton(laptop.page, "Open a pack");
+  await expectText(getField(laptop.page, "Items")).toBe("10");
+  expect(await listPasskeys("ann")).not.toContain(phoneKey);
+
+  await phone.page.reload();
+  await phone.page.getByRole("heading", { name: "Your session key was removed" }).waitFor();
+  await clickButton(phone.page, "End session");
+  await clickButton(phone.page, "Sign in with a passkey");
+  await expectText(phone.page.getByRole("alert")).toContain("That passkey no longer belongs to an account");
+
+  await laptop.page.getByRole("link", { name: "Explorer" }).click();
+  await submitSearch(laptop.page, formatPublicKey(laptopKey));
+  await expect.poll(() => getRows(laptop.page, "Accounts").allInnerTexts()).toEqual(["a", "ann"]);
+  await laptop.page.getByRole("link", { name: "ann", exact: true }).click();
+  await expectText(getRows(laptop.page, "Keys").first()).toContain("passkey full");
+});
+
+test("a player who has lost every device recovers the account with a link, which works once", async () => {
+  const url = `${await startService()}/game`;
+  const phone = await openDevice(url);
+  await signUp(phone.page, "bob");
+  await clickButton(phone.page, "Open a pack");
+  await expectText(getField(phone.page, "Items")).toBe("5");
+  const lostKeys = await listPasskeys("bob");
+
+  const output = await devnet.runCommand(`account recover bob --link ${url} --sender player2`);
+  const link = /http\S+#recover=\S+/.exec(output)?.[0] ?? "";
+  const { page } = await openDevice(link);
+  await clickButton(page, "Create a new passkey");
+  await expectText(getField(page, "Items")).toBe("5");
+  await expect.poll(() => page.url()).not.toContain("recover");
+  const fullKeys = (await client.getAccount("bob")).keys.filter(({ scope }) => scope === "full");
+  expect(fullKeys.map(({ public_key }) => isPasskey(public_key) && !lostKeys.includes(public_key))).toEqual([
+    true,
+  ]);
+
+  const other = await openDevice(link);
+  await clickButton(other.page, "Create a new passkey");
+  await expectText(other.page.getByRole("alert")).toContain("This link has been used");
+});
+
+test("a request that the player does not verify signs nothing, and the sign-up can continue", async () => {
+  const { page, session, authenticatorId } = await openDevice(`${await startService()}/game`);
+  const setVerification = (isUserVerified: boolean) =>
+    session.send("WebAuthn.setUserVerified", { authenticatorId, isUserVerified });
+  await page.route(/sign-up/, (route) =>
+    setVerification(route.request().method() !== "POST").then(() => route.continue()),
+  );
+  await signUp(page, "carol");
+  await expectText(page.getByRole("alert")).toContain("No passkey was used");
+  await page.unrouteAll();
+  await setVerification(true);
+  await signUp(page, "carol");
+  await expectText(getField(page, "Player")).toBe("carol");
+  expect((await session.send("WebAuthn.getCredentials", { authenticatorId })).credentials).toHaveLength(1);
+});
+
+test("the service gives a key no second account, and keeps the guests' names free", async () => {
+  const url = `${await startService()}/sign-up`;
+  const requestAccount = async (public_key: string, name?: string) => {
+    const body = JSON.stringify({ public_key, name });
+    return (await fetch(url, { method: "POST", headers: { "content-type": "application/json" }, body }))
+      .status;
+  };
+  const { publicKey } = SecretKey.generate();
+  expect(await requestAccount(publicKey, "guest-0123456789ab")).toBe(400);
+  expect(await requestAccount(`02${"ff".repeat(32)}`, "dan")).toBe(400);
+  expect(await requestAccount(publicKey, "dan")).toBe(200);
+  expect(await requestAccount(publicKey, "dan")).toBe(200);
+  expect(await requestAccount(publicKey)).toBe(409);
+  expect(await requestAccount(SecretKey.generate().publicKey, "dan")).toBe(409);
+});
