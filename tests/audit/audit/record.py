@@ -20,6 +20,7 @@ REPORT_FILE = "report.json"
 BLOCKS_FILE_HEADER = b"meterchain/blocks/v1\n"
 RESUMED_BLOCKS_FILE_HEADER = b"meterchain/blocks/v2\n"
 # The action of the recorder's own contract. It returns the last 8 bytes of its module.
+P256_ORDER = 0xFFFFFFFF00000000FFFFFFFFFFFFFFFFBCE6FAADA7179E84F3B9CAC2FC632551
 PROBE_ACTION = "get_version"
 # The actions and events of recorder/contracts.
 DRAW_ACTION = "draw_prizes"

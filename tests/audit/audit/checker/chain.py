@@ -11,9 +11,10 @@ from audit.checker.formats import (
     Header,
     Reader,
     Receipt,
+    Scope,
     Transaction,
 )
-from audit.checker.inputs import check_bill, check_inputs, check_resources
+from audit.checker.inputs import check_bill, check_inputs, check_leading_calls, check_resources
 from audit.checker.keys import KeyModel, read_authority
 from audit.checker.prizes import MAX_BALANCE, PrizeModel
 from audit.checker.report import Promise, Report
@@ -46,11 +47,11 @@ def get_debt_key(header: Header, transaction: Transaction) -> tuple[str | None, 
 
 @dataclass
 class Restrictions:
-    """What lets a node refuse a transaction after one block. `contracts` is by sponsor."""
+    """What lets a node refuse a transaction after one block. `scopes` is by sponsor."""
 
     banned: frozenset[str]
     paused: frozenset[str]
-    contracts: dict[str, str]
+    scopes: dict[str, Scope]
 
 
 class ChainModel:
@@ -106,8 +107,8 @@ class ChainModel:
         )
         self.headers.append(header)
         banned, paused = self.roles.banned, self.roles.paused
-        contracts = self.sponsors.list_sponsored_contracts(banned)
-        self.restrictions.append(Restrictions(frozenset(banned), frozenset(paused), contracts))
+        scopes = self.sponsors.list_scopes(banned)
+        self.restrictions.append(Restrictions(frozenset(banned), frozenset(paused), scopes))
         self.epochs.finish_block(header)
 
     def check_header(self, block: Block, parent: Header) -> None:
@@ -187,6 +188,7 @@ class ChainModel:
         )
 
         check_inputs(report, header, transaction.id, receipt)
+        check_leading_calls(report, transaction, receipt)
         check_resources(report, header.protocol_version, transaction, receipt)
         unpaid_us = self.unpaid_us[get_debt_key(header, transaction)]
         check_bill(report, self.epochs.current, transaction, receipt, unpaid_us)
@@ -200,8 +202,10 @@ class ChainModel:
             self.roles.check_delegated_action(header, transaction, receipt, unrecoverable)
         if transaction.contract == "system" and receipt.error_code is None:
             self.apply_system_action(header, transaction)
-        elif (transaction.contract, transaction.action) == ("arcade", "transfer"):
-            self.apply_transfer(transaction, receipt)
+        elif any(
+            (call.contract, call.action) == ("arcade", "transfer") for call in transaction.calls
+        ):
+            self.apply_transfers(transaction, receipt)
 
     def list_windows(self, header: Header, transaction: Transaction) -> list[Window]:
         """Returns the windows in which `max_cpu_us` must be available."""
@@ -293,26 +297,37 @@ class ChainModel:
                 reader.read_fixed(32 if transaction.action == "change_epoch" else 0)  # base
                 self.epochs.schedule_epoch(header, reader)
 
-    def apply_transfer(self, transaction: Transaction, receipt: Receipt) -> None:
+    def apply_transfers(self, transaction: Transaction, receipt: Receipt) -> None:
+        """Moves the coins of all calls or of none. Any other call must be a `roll`, which draws."""
         if receipt.error_code in (*RESOURCE_ERROR_CODES, "invalid_arguments"):
             return
-        reader = Reader(transaction.args)
-        recipient, amount = reader.read_name(), reader.read_integer()
-        updates = {name: self.balances.get(name, 0) for name in (transaction.sender, recipient)}
-        is_funded = updates[transaction.sender] >= amount
-        updates[transaction.sender] -= amount
-        updates[recipient] += amount
-        expected = None
-        if not is_funded:
-            expected = "aborted"
-        elif updates[recipient] > MAX_BALANCE:
-            expected = "arithmetic_overflow"
+        updates: dict[str, int] = {}
+        expected: tuple[str | None, int | None] = (None, None)
+        for index, call in enumerate(transaction.calls):
+            if call.action == "transfer":
+                error_code = self.move_coins(updates, transaction.sender, Reader(call.args))
+            else:
+                error_code = (
+                    "draw_before_last_call" if index < len(transaction.leading_calls) else None
+                )
+            if error_code:
+                expected = (error_code, index if transaction.leading_calls else None)
+                break
         else:
             self.balances.update(updates)
-        self.report.require_equal(
-            Promise.OVERFLOW,
-            receipt.error_code,
-            expected,
-            "transfer {}: error_code",
-            transaction.id,
-        )
+        for name, value in zip(("error_code", "failed_call_index"), expected, strict=True):
+            actual, template = getattr(receipt, name), "transfer {}: {}"
+            self.report.require_equal(
+                Promise.OVERFLOW, actual, value, template, transaction.id, name
+            )
+
+    def move_coins(self, updates: dict[str, int], sender: str, reader: Reader) -> str | None:
+        """Adds one transfer to `updates`, and returns its error code."""
+        recipient, amount = reader.read_name(), reader.read_integer()
+        for name in (sender, recipient):
+            updates.setdefault(name, self.balances.get(name, 0))
+        if updates[sender] < amount:
+            return "aborted"
+        updates[sender] -= amount
+        updates[recipient] += amount
+        return "arithmetic_overflow" if updates[recipient] > MAX_BALANCE else None

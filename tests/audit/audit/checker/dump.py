@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from typing import TypeVar
 
 from audit.checker.chain import ChainModel, decode_balances, decode_entries
-from audit.checker.formats import Reader, read_owed_call
+from audit.checker.formats import Reader, read_owed_call, read_public_key
 from audit.checker.merkle import compute_root
 from audit.checker.report import Promise, Report
 from audit.checker.state_records import (
@@ -50,6 +50,7 @@ def check_state_dump(model: ChainModel, dump: Json) -> None:
     expected = model.schedule.encode_record()
     report.require_equal(Promise.VALID_BLOCKS, record, expected, "dumped leader schedule")
     check_accounts(model, entries)
+    check_key_index(model, entries)
     check_sponsored_usage(model, entries)
     check_prizes(model, entries)
 
@@ -79,6 +80,16 @@ def check_accounts(model: ChainModel, entries: dict[bytes, bytes]) -> None:
     }
     expected = dict.fromkeys(roles.paused, True)
     compare_records(model.report, Promise.ROLES, "is_paused", paused, expected)
+
+
+def check_key_index(model: ChainModel, entries: dict[bytes, bytes]) -> None:
+    holders = {
+        (read_public_key(key), key.read_name())
+        for key, _ in select_records(entries, RecordKind.KEY_HOLDER)
+    }
+    difference = sorted(holders ^ model.keys.list_key_holders())
+    template = "the keys and accounts that only the dumped index or only the model has"
+    model.report.require_equal(Promise.RECONFIGURATION, difference, [], template)
 
 
 def check_sponsored_usage(model: ChainModel, entries: dict[bytes, bytes]) -> None:

@@ -4,8 +4,9 @@ import hashlib
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import TypeAlias
 
-from audit.record import BLOCKS_FILE_HEADER, RESUMED_BLOCKS_FILE_HEADER
+from audit.record import BLOCKS_FILE_HEADER, P256_ORDER, RESUMED_BLOCKS_FILE_HEADER
 
 ERROR_CODES = (
     "allowance_exceeded", "arithmetic_overflow", "cpu_exceeded", "reservation_exceeded",
@@ -17,7 +18,7 @@ ERROR_CODES = (
     "unauthorized", "account_exists", "unknown_account", "invalid_module", "deployment_too_soon",
     "time_exceeded", "resources_exceeded", "abi_mismatch", "contract_paused",
     "role_limit_exceeded", "stale_epoch_change", "call_not_owed", "stale_account_change",
-    "too_many_keys", "draw_limit_exceeded", "scheduled_draw",
+    "too_many_keys", "draw_limit_exceeded", "draw_before_last_call", "scheduled_draw",
 )  # fmt: skip
 NOT_RUN_ERROR_CODES = ("allowance_exceeded", "abi_mismatch")
 # These can replace any result of an action.
@@ -26,6 +27,10 @@ PARAMETER_NAMES = (
     "min_fuel_per_us", "max_fuel_per_us", "min_transaction_cpu_us", "max_transaction_cpu_us",
     "fuel_per_slot", "max_block_bytes", "deployment_delay_slots",
 )  # fmt: skip
+
+
+# Each entry is `contract` or `contract:action`.
+Scope: TypeAlias = tuple[str, ...]
 
 
 class FormatError(Exception):
@@ -76,8 +81,17 @@ class Reader:
         return self.data[start : self.offset]
 
 
+@dataclass(frozen=True, slots=True)
+class Call:
+    contract: str
+    action: str
+    args: bytes
+
+
 @dataclass(slots=True)
 class Transaction:
+    """`contract`, `action` and `args` are those of the last call."""
+
     id: str
     sender: str
     contract: str
@@ -90,6 +104,13 @@ class Transaction:
     size_bytes: int
     sponsor: str | None
     incarnation: int | None = None
+    leading_calls: list[Call] = field(default_factory=list)
+    passkey_count: int = 0
+    has_invalid_assertion: bool = False
+
+    @property
+    def calls(self) -> list[Call]:
+        return [*self.leading_calls, Call(self.contract, self.action, self.args)]
 
     @property
     def payer(self) -> str:
@@ -101,13 +122,6 @@ class Event:
     contract: str
     name: str
     data: bytes
-
-
-@dataclass(frozen=True, slots=True)
-class Call:
-    contract: str
-    action: str
-    args: bytes
 
 
 @dataclass(slots=True)
@@ -135,11 +149,12 @@ class Role:
     can_ban: bool
     can_pause: bool
     actions_per_day: int
+    can_raise_allowances: bool = False
 
 
 @dataclass(frozen=True, slots=True)
 class Sponsorship:
-    contract: str
+    scope: Scope
     player_allowance_us: int
 
 
@@ -168,6 +183,8 @@ class Receipt:
     failed_calls: dict[int, str] = field(default_factory=dict)
     calls: list[CallReceipt] = field(default_factory=list)
     has_overdraft: bool = False
+    leading_results: list[tuple[bytes, int]] = field(default_factory=list)
+    failed_call_index: int | None = None
 
     @property
     def outcome(self) -> str:
@@ -194,10 +211,10 @@ class Epoch:
 
 @dataclass(frozen=True, slots=True)
 class AccountKey:
-    """`session` is the contract and the expiry slot, or None for a full key."""
+    """`session` is the scope and the expiry slot, or None for a full key."""
 
     public_key: str
-    session: tuple[str, int] | None = None
+    session: tuple[Scope, int] | None = None
 
 
 @dataclass
@@ -239,8 +256,10 @@ def read_signed_transaction(reader: Reader) -> Transaction:
     if (version := reader.read_integer(1)) not in (1, 2, 3):
         raise FormatError(f"expected version 1 to 3 at offset {start}, got {version}")
     sender = reader.read_name()
-    if version == 3 and (call_count := reader.read_integer(1)) != 1:
-        raise FormatError(f"expected 1 call at offset {reader.offset - 1}, got {call_count}")
+    call_count = reader.read_integer(1) if version == 3 else 1
+    if not 1 <= call_count <= 8:
+        raise FormatError(f"expected 1 to 8 calls at offset {reader.offset - 1}, got {call_count}")
+    leading_calls = [read_call(reader) for _ in range(call_count - 1)]
     contract, action, args = reader.read_name(), reader.read_name(), reader.read_bytes()
     sponsor = incarnation = None
     if version == 3:
@@ -251,10 +270,12 @@ def read_signed_transaction(reader: Reader) -> Transaction:
         max_cpu_us, expiry_slot, _salt = (reader.read_integer() for _ in range(3))
     if version > 1:
         sponsor = reader.read_name() if reader.read_integer(1) else None
-        reader.read_fixed(8 * reader.read_integer(1))  # ABI fingerprint
+        for _ in range(call_count):
+            reader.read_fixed(8 * reader.read_integer(1))  # ABI fingerprint
     if version < 3:
         digest = hash_bytes(b"meterchain/transaction/v1", reader.get_bytes_since(start))
-    public_keys = [reader.read_fixed(1 + 32 + 64)[1:33].hex() for _ in reader.read_count()]
+    authorizations = [read_authorization(reader) for _ in reader.read_count()]
+    public_keys = [public_key for public_key, _ in authorizations]
     return Transaction(
         id=(expiry_slot.to_bytes(8, "big") + digest[:24]).hex(),
         sender=sender,
@@ -268,6 +289,34 @@ def read_signed_transaction(reader: Reader) -> Transaction:
         size_bytes=reader.offset - start,
         sponsor=sponsor,
         incarnation=incarnation,
+        leading_calls=leading_calls,
+        passkey_count=sum(len(public_key) > 64 for public_key in public_keys),
+        has_invalid_assertion=not all(is_valid for _, is_valid in authorizations),
+    )
+
+
+def read_public_key(reader: Reader) -> str:
+    """A passkey's scheme is the first byte of its compressed point."""
+    if (key := reader.read_fixed(33))[0] not in (1, 2, 3):
+        raise FormatError(f"expected scheme 1 to 3 at offset {reader.offset - 33}, got {key[0]}")
+    return (key[1:] if key[0] == 1 else key).hex()
+
+
+def read_authorization(reader: Reader) -> tuple[str, bool]:
+    """Returns the key, and False for a passkey with a high `s` or without a verified user."""
+    public_key, signature = read_public_key(reader), reader.read_fixed(64)
+    if len(public_key) == 64:
+        return public_key, True
+    flags, _client_data = reader.read_bytes()[32], reader.read_bytes()
+    return public_key, flags & 0b101 == 0b101 and int.from_bytes(signature[32:]) <= P256_ORDER // 2
+
+
+def read_scope(reader: Reader) -> Scope:
+    if contract := reader.read_name():
+        return (contract,)
+    return tuple(
+        reader.read_name() + (f":{reader.read_name()}" if reader.read_integer(1) else "")
+        for _ in reader.read_count()
     )
 
 
@@ -301,6 +350,7 @@ def read_role(reader: Reader) -> Role:
     return Role(
         can_create_accounts=bool(flags & 1),
         can_recover=bool(flags & 2),
+        can_raise_allowances=bool(flags & 4),
         max_allowance_us=reader.read_integer(),
         can_ban=bool(reader.read_integer(1)),
         can_pause=bool(reader.read_integer(1)),
@@ -310,12 +360,12 @@ def read_role(reader: Reader) -> Role:
 
 def read_sponsorship(reader: Reader) -> Sponsorship | None:
     is_present = reader.read_integer(1)
-    return Sponsorship(reader.read_name(), reader.read_integer()) if is_present else None
+    return Sponsorship(read_scope(reader), reader.read_integer()) if is_present else None
 
 
 def read_receipt(reader: Reader) -> Receipt:
     start = reader.offset
-    if (flags := reader.read_integer(1)) > 15:
+    if (flags := reader.read_integer(1)) > 31:
         raise FormatError(f"unknown receipt flags {flags} at offset {start}")
     error_code = read_error_code(reader) if flags & 1 else None
     fuel, cpu_us = reader.read_integer(), reader.read_integer()
@@ -341,6 +391,11 @@ def read_receipt(reader: Reader) -> Receipt:
     if flags & 4:
         receipt.calls = [read_call_receipt(reader) for _ in reader.read_count()]
     receipt.has_overdraft = bool(flags & 8)
+    if flags & 16 and error_code:
+        receipt.failed_call_index = reader.read_integer(1)
+    elif flags & 16:
+        for _ in reader.read_count():
+            receipt.leading_results.append((reader.read_bytes(), reader.read_integer(2)))
     receipt.size_bytes = reader.offset - start
     return receipt
 
@@ -406,9 +461,8 @@ def read_certificate(reader: Reader) -> Certificate:
 
 
 def read_account_key(reader: Reader) -> AccountKey:
-    reader.read_version()
-    public_key = reader.read_fixed(32).hex()
-    session = (reader.read_name(), reader.read_integer()) if reader.read_integer(1) else None
+    public_key = read_public_key(reader)
+    session = (read_scope(reader), reader.read_integer()) if reader.read_integer(1) else None
     return AccountKey(public_key, session)
 
 

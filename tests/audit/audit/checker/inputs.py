@@ -12,6 +12,7 @@ from audit.checker.report import Promise, Report
 from audit.checker.window import divide_rounding_up
 
 SLOT_US = 500_000
+PASSKEY_US = 100
 MIN_PROTECTED_FUEL = 2_000_000
 # A failed receipt omits the output that took the charge above the limit. For the audit's
 # contracts that is under 256 bytes.
@@ -45,7 +46,7 @@ def check_inputs(report: Report, header: Header, transaction_id: str, receipt: R
 
 
 def compute_resource_us(transaction: Transaction, receipt: Receipt) -> int:
-    """Returns the charge for the entry's bytes and cold keys, and the least one for compilation.
+    """Returns the charge for bytes, cold keys and passkeys, and the least one for compilation.
 
     The audit's contracts stay within the free amounts of the other prices of version 3.
     """
@@ -53,7 +54,11 @@ def compute_resource_us(transaction: Transaction, receipt: Receipt) -> int:
     charge_ns = 32 * min(size_bytes, 1024) + 250 * max(0, size_bytes - 1024)
     charge_ns += 500 * min(key_count, 8) + 20_000 * max(0, key_count - 8)
     compilation_us = len(transaction.args) if is_deployment(transaction) else 0
-    return divide_rounding_up(charge_ns, 1000) + compilation_us
+    return (
+        divide_rounding_up(charge_ns, 1000)
+        + compilation_us
+        + PASSKEY_US * transaction.passkey_count
+    )
 
 
 def is_deployment(transaction: Transaction) -> bool:
@@ -81,6 +86,21 @@ def check_resources(
     report.require_equal(
         Promise.BOUNDED_BILLS, receipt.resource_us, expected_us, template, transaction, receipt
     )
+
+
+def check_leading_calls(report: Report, transaction: Transaction, receipt: Receipt) -> None:
+    """Each has a result unless the transaction failed, and none of them draws."""
+    leading_count, index = len(transaction.leading_calls), receipt.failed_call_index
+    report.coverage["receipts signed by a passkey"] += transaction.passkey_count
+    if leading_count:
+        report.coverage[f"receipts of several calls: {receipt.error_code or 'executed'}"] += 1
+    is_valid = len(receipt.leading_results) == (0 if receipt.error_code else leading_count)
+    is_valid &= index is None or (leading_count > 0 and index <= leading_count)
+    template = "{} has {} leading calls, but the receipt {}"
+    report.require(Promise.VALID_BLOCKS, is_valid, template, transaction.id, leading_count, receipt)
+    if index is not None and index < leading_count:
+        template = "{} has drawn before its last call"
+        report.require(Promise.DRAWS, not receipt.draws, template, transaction.id)
 
 
 def check_bill(

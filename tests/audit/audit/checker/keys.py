@@ -6,6 +6,7 @@ from math import inf
 
 from audit.checker.formats import AccountKey, Header, Reader, Transaction, read_account_key
 from audit.checker.report import Promise, Report
+from audit.checker.scopes import covers_calls, parse_scope
 from audit.record import Json
 
 
@@ -17,11 +18,11 @@ class Authority:
     def is_authorized(self, slot: int, transaction: Transaction) -> bool:
         signer_keys = set(transaction.public_keys)
         keys = [key for key in self.keys if key.public_key in signer_keys]
-        if len(keys) != len(transaction.public_keys):
+        if len(keys) != len(transaction.public_keys) or transaction.has_invalid_assertion:
             return False
         if len(keys) == 1 and keys[0].session:
-            contract, expiry_slot = keys[0].session
-            return contract == transaction.contract and slot <= expiry_slot
+            scope, expiry_slot = keys[0].session
+            return covers_calls(scope, transaction) and slot <= expiry_slot
         return len(keys) >= self.threshold and not any(key.session for key in keys)
 
 
@@ -29,7 +30,7 @@ def parse_key(key: Json) -> AccountKey:
     if key.get("scope", "full") == "full":
         return AccountKey(key["public_key"])
     session = key["scope"]["session"]
-    return AccountKey(key["public_key"], (session["contract"], int(session["expiry_slot"])))
+    return AccountKey(key["public_key"], (parse_scope(session), int(session["expiry_slot"])))
 
 
 def parse_authority(account: Json) -> Authority:
@@ -47,6 +48,17 @@ class KeyModel:
         self.report = report
         self.histories = {
             account["name"]: [(0, parse_authority(account))] for account in genesis["accounts"]
+        }
+        # An account from before version 5 enters the index with its next change of keys.
+        self.indexed_names = set(self.histories if genesis["protocol_version"] >= 5 else ())
+
+    def list_key_holders(self) -> set[tuple[str, str]]:
+        """Returns the public key and the account of each entry in the index."""
+        return {
+            (key.public_key, name)
+            for name in self.indexed_names
+            for key in self.get_authority(name).keys
+            if not key.session
         }
 
     def get_authority(self, name: str, height: float = inf) -> Authority:
@@ -70,6 +82,8 @@ class KeyModel:
 
     def set_authority(self, header: Header, name: str, authority: Authority) -> None:
         self.histories.setdefault(name, []).append((header.height, authority))
+        if header.protocol_version >= 5:
+            self.indexed_names.add(name)
 
     def add_key(self, header: Header, name: str, reader: Reader) -> None:
         added, authority = read_account_key(reader), self.get_authority(name)
@@ -83,5 +97,5 @@ class KeyModel:
 
     def remove_key(self, header: Header, name: str, reader: Reader) -> None:
         public_key, authority = reader.read_fixed(32).hex(), self.get_authority(name)
-        keys = frozenset(key for key in authority.keys if key.public_key != public_key)
+        keys = frozenset(key for key in authority.keys if key.public_key[-64:] != public_key)
         self.set_authority(header, name, Authority(keys, authority.threshold))

@@ -7,6 +7,7 @@ from audit.checker.keys import parse_authority
 from audit.checker.merkle import compute_proof_root
 from audit.checker.report import Promise
 from audit.checker.responses import decode_submission, get_allowance_refusal
+from audit.checker.scopes import parse_scope
 from audit.checker.state_records import encode_account_key, encode_balance_key
 from audit.checker.window import Window
 from audit.record import Exchange, Json, Kind
@@ -58,7 +59,7 @@ def check_sponsored_account(model: ChainModel, exchange: Exchange, subject: str)
     player, sponsor = exchange.request
     actual = exchange.response.get("sponsored_cpu")
     if actual is None:
-        is_offered = sponsor in model.sponsors.list_sponsored_contracts(model.roles.banned)
+        is_offered = sponsor in model.sponsors.list_scopes(model.roles.banned)
         model.report.require(Promise.SPONSORS, not is_offered, "{}: no sponsored_cpu", subject)
         return
     window = model.sponsors.get_player_window(sponsor, player)
@@ -74,11 +75,15 @@ def check_account_rights(model: ChainModel, exchange: Exchange, subject: str) ->
         available_count = model.roles.windows[name].get_available_us(model.headers[-1].slot)
         expected |= asdict(role) | {"available_action_count": available_count}
         role_info = account.get("role", {"rights": {}})
-        actual |= {"can_recover": False} | role_info | role_info["rights"]
+        actual |= (
+            {"can_recover": False, "can_raise_allowances": False} | role_info | role_info["rights"]
+        )
     report.require_fields(Promise.ROLES, actual, expected | {"has_role": bool(role)}, subject)
     offer = model.sponsors.offers.get(name)
-    expected = asdict(offer) if offer else {"contract": "absent"}
-    report.require_fields(Promise.SPONSORS, account.get("sponsorship", {}), expected, subject)
+    sponsorship = account.get("sponsorship", {})
+    expected = asdict(offer) if offer else {"scope": ()}
+    actual = sponsorship | {"scope": parse_scope(sponsorship)}
+    report.require_fields(Promise.SPONSORS, actual, expected, subject)
 
 
 def check_account(model: ChainModel, exchange: Exchange, subject: str) -> None:

@@ -16,7 +16,7 @@ from audit.checker.report import Promise, Report
 from audit.checker.window import Window
 
 OPERATOR = "operator"
-DELEGATED_ACTIONS = ("create_account", "set_keys", "set_banned", "set_paused")
+DELEGATED_ACTIONS = ("create_account", "set_keys", "set_banned", "set_paused", "set_allowance")
 
 
 class RoleModel:
@@ -52,7 +52,7 @@ class RoleModel:
             self.report.require_equal(
                 Promise.ROLES,
                 receipt.error_code == "contract_paused",
-                transaction.contract in self.paused,
+                any(call.contract in self.paused for call in transaction.calls),
                 "whether {} failed as contract_paused",
                 transaction.id,
             )
@@ -72,6 +72,12 @@ class RoleModel:
                 is_player = not is_staff and target not in unrecoverable
                 is_within_limit = self.accounts[target].allowance_us <= role.max_allowance_us
                 return role.can_recover and is_player and is_within_limit
+            case "set_allowance":
+                allowance_us = reader.read_integer()
+                is_raise = (
+                    self.accounts[target].allowance_us <= allowance_us <= role.max_allowance_us
+                )
+                return role.can_raise_allowances and is_raise and not is_staff
             case "set_banned":
                 return role.can_ban and not is_staff
             case _:

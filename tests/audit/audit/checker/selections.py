@@ -18,10 +18,11 @@ def get_topic(event: Event) -> str | None:
 def matches_filter(feed_filter: Json, transaction: Transaction, receipt: Receipt) -> bool:
     if feed_filter.get("sender", transaction.sender) != transaction.sender:
         return False
-    if feed_filter.get("action", transaction.action) != transaction.action:
+    calls = [call for call in transaction.calls if feed_filter.get("action") in (None, call.action)]
+    if not calls:
         return False
     contract, name, topic = map(feed_filter.get, ("contract", "event", "topic"))
-    if name is None and topic is None and contract in (None, transaction.contract):
+    if name is None and topic is None and any(contract in (None, call.contract) for call in calls):
         return True
     return any(
         contract in (None, event.contract)

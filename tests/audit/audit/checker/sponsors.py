@@ -5,23 +5,25 @@ from collections import defaultdict
 from audit.checker.formats import (
     Header,
     Reader,
+    Scope,
     Sponsorship,
     Transaction,
     read_account_key,
     read_sponsorship,
 )
+from audit.checker.scopes import covers_calls, list_contracts
 from audit.checker.window import Window
 
 
-def is_covered(protocol_version: int, contract: str | None, transaction: Transaction) -> bool:
-    """Returns whether an offer for `contract` pays for `transaction`, whose arguments are valid."""
-    if contract is None or contract == transaction.contract:
-        return contract is not None
+def is_covered(protocol_version: int, scope: Scope, transaction: Transaction) -> bool:
+    """Returns whether an offer for `scope` pays for `transaction`, whose arguments are valid."""
+    if not scope or covers_calls(scope, transaction):
+        return bool(scope)
     if protocol_version < 5 or transaction.contract != "system":
         return False
     if transaction.action == "add_key":
         session = read_account_key(Reader(transaction.args)).session
-        return session is not None and session[0] == contract
+        return session is not None and bool(list_contracts(session[0]) & list_contracts(scope))
     return transaction.action == "remove_key"
 
 
@@ -38,8 +40,8 @@ class SponsorModel:
         else:
             self.offers.pop(sponsor, None)
 
-    def list_sponsored_contracts(self, banned: set[str]) -> dict[str, str]:
-        return {name: offer.contract for name, offer in self.offers.items() if name not in banned}
+    def list_scopes(self, banned: set[str]) -> dict[str, Scope]:
+        return {name: offer.scope for name, offer in self.offers.items() if name not in banned}
 
     def get_player_window(self, sponsor: str, player: str) -> Window:
         """Returns a copy, whose allowance is 0 without an offer."""
@@ -48,5 +50,5 @@ class SponsorModel:
         return Window(allowance_us, stored.scaled_usage, stored.last_charged_slot)
 
     def is_sponsored(self, header: Header, transaction: Transaction, banned: set[str]) -> bool:
-        contract = self.list_sponsored_contracts(banned).get(transaction.payer)
-        return is_covered(header.protocol_version, contract, transaction)
+        scope = self.list_scopes(banned).get(transaction.payer, ())
+        return is_covered(header.protocol_version, scope, transaction)

@@ -28,6 +28,7 @@ class RecordKind(IntEnum):
     OWED_CALL = 8
     SPONSORED_UNPAID = 9
     MISSED_TURNS = 16
+    KEY_HOLDER = 25
 
 
 @dataclass(slots=True)

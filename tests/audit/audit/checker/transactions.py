@@ -7,6 +7,7 @@ from audit.checker.formats import Block, Receipt, Transaction, get_outcome
 from audit.checker.prizes import format_call_id
 from audit.checker.report import Promise
 from audit.checker.responses import decode_submission, get_transaction_result
+from audit.checker.scopes import covers_calls
 from audit.checker.selections import list_feed_blocks
 from audit.checker.timeline import HeightBounds
 from audit.record import Exchange, Json, Kind, TransportError
@@ -71,6 +72,19 @@ class TransactionChecker:
                     Promise.SINGLE_CHARGE, {"resource_us": 0} | actual | inputs, expected, subject
                 )
                 self.check_output(transaction, receipt, actual, subject)
+                calls = [
+                    (call["contract"], call["action"]) for call in actual.get("leading_calls", [])
+                ]
+                self.report.require_equal(
+                    Promise.SINGLE_CHARGE,
+                    (calls, actual.get("failed_call_index")),
+                    (
+                        [(call.contract, call.action) for call in transaction.leading_calls],
+                        receipt.failed_call_index,
+                    ),
+                    "{}: leading calls and failed_call_index",
+                    subject,
+                )
 
     def check_output(
         self, transaction: Transaction, receipt: Receipt, actual: Json, subject: str
@@ -178,7 +192,7 @@ class TransactionChecker:
         self.report.require(Promise.HISTORY, is_justified, template, subject, incarnation)
 
     def check_key_refusal(self, exchange: Exchange, subject: str) -> None:
-        """The recorder's signatures all verify, so only the sender's keys justify the refusal."""
+        """Only the sender's keys, or an assertion that breaks a rule, justify the refusal."""
         transaction, heights = decode_submission(exchange), self.select_heights(exchange)
         headers = self.model.headers[heights]
         is_justified = not all(
@@ -238,11 +252,12 @@ class TransactionChecker:
 
 
 def list_refusal_codes(restrictions: Restrictions, transaction: Transaction) -> list[str]:
-    sponsor, contract = transaction.sponsor, transaction.contract
+    sponsor = transaction.sponsor
     conditions = {
         "account_banned": transaction.sender in restrictions.banned,
-        "contract_paused": contract in restrictions.paused,
-        "not_sponsored": sponsor is not None and restrictions.contracts.get(sponsor) != contract,
+        "contract_paused": any(call.contract in restrictions.paused for call in transaction.calls),
+        "not_sponsored": sponsor is not None
+        and not covers_calls(restrictions.scopes.get(sponsor, ()), transaction),
     }
     return [code for code, applies in conditions.items() if applies]
 

@@ -139,7 +139,8 @@ class GameProbes:
     def change_role(self, random: Random) -> None:
         """Revokes a role, or grants one with random rights and a limit that is soon reached."""
         can_create, can_recover, can_ban, can_pause = (random.random() < 0.75 for _ in range(4))
-        role = bytes([1, can_create + 2 * can_recover])
+        # Before protocol version 5, a role that can raise allowances is invalid.
+        role = bytes([1, can_create + 2 * can_recover + 4 * (random.random() < 0.4)])
         role += encode_integer(random.choice([ALLOWANCE_US, 10**12, 2**64 - 1]))
         role += bytes([can_ban, can_pause]) + encode_integer(random.choice([2, 6, 1000]), 4)
         args = encode_name(random.choice(self.game.staff)) + random.choice([role] * 5 + [b"\0"])

@@ -22,6 +22,7 @@ from audit.recorder.collection import are_all_idle, collect_end_state, have_all_
 from audit.recorder.game_probes import GameProbes
 from audit.recorder.history_probes import HistoryProbes
 from audit.recorder.mutable_accounts import MutableAccounts
+from audit.recorder.passkey_probes import PasskeyAccounts, PasskeyProbes
 from audit.recorder.prize_game import PrizeGame
 from audit.recorder.probes import LONG_LIFETIME_SLOTS, SHORT_LIFETIME_SLOTS, Probes
 from audit.recorder.sockets import SocketProbes, Subscriber, list_feed_filters
@@ -87,6 +88,7 @@ def record_session(options: RecordingOptions, inject_faults: Callable[[], object
         mutable_accounts = MutableAccounts(devnet_directory, output_directory, prefix)
         stack.callback(mutable_accounts.close)
         game = PrizeGame(devnet_directory, output_directory, prefix)
+        passkey_accounts = PasskeyAccounts(devnet_directory, output_directory, prefix)
         require_progress(nodes)
         output = stack.enter_context((output_directory / EXCHANGES_FILE).open("w"))
         signer = stack.enter_context(closing(Signer(devnet_directory)))
@@ -100,6 +102,7 @@ def record_session(options: RecordingOptions, inject_faults: Callable[[], object
         scenarios_by_client = (
             16 * [probes.list_scenarios()]
             + 6 * [GameProbes(probes, game).list_scenarios()]
+            + 2 * [PasskeyProbes(GameProbes(probes, game), passkey_accounts).list_scenarios()]
             + 3 * [SocketProbes(probes).list_scenarios()]
             + 2 * [HistoryProbes(probes, options.earlier_ids).list_scenarios()]
         )
