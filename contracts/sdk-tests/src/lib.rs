@@ -5,12 +5,13 @@
 pub mod aliasing;
 pub mod debugging;
 pub mod model;
+pub mod roulette;
 pub mod storage;
 mod tickets;
 
 use meterchain_sdk::prelude::*;
 
-pub use crate::tickets::{TICKETS, buy_ticket, reveal_prize};
+pub use crate::tickets::{TICKETS, buy_ticket, place_bet, reveal_prize, settle_bet};
 
 #[table]
 pub const NOTES: Table<(Name, i32), String> = Table::new("notes");

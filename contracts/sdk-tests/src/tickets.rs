@@ -1,4 +1,4 @@
-//! The pay-then-reveal example of `docs/guide/contracts.md`.
+//! Deferred draws, and the pay-then-reveal tickets of earlier protocol versions.
 
 use meterchain_sdk::prelude::*;
 
@@ -27,4 +27,19 @@ pub fn reveal_prize() -> Result<u32, Error> {
     let mut generator = TICKETS.get(&sender).ok_or(Error::NoTicket)?.reveal(&sender);
     TICKETS.remove(&sender);
     Ok(generator.next_below(100))
+}
+
+#[action]
+pub fn place_bet(number: u32, max_fuel: u64) {
+    settle_bet::call(number).defer_draw(max_fuel);
+}
+
+/// Returns its sender, its argument and the roll. A roll of 0 reads the time.
+#[action]
+pub fn settle_bet(number: u32) -> (Name, u32, u32) {
+    let roll = redeem_ticket().next_below(1_000_000);
+    if roll == 0 {
+        get_time_us();
+    }
+    (get_sender(), number, roll)
 }

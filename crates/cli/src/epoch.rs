@@ -2,13 +2,16 @@
 
 use std::path::PathBuf;
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use meterchain_client::ChainInfo;
 use meterchain_devnet::apply_leader_order;
 use meterchain_types::{
     EpochConfig, Name, Parameters, Producer, Rules, SystemAction, Version, compute_epoch_base,
 };
 
+use crate::draw_keys::{
+    create_dealing_call, deal_after_upgrade, deal_to_next_producers, has_deferred_draws,
+};
 use crate::options::NetworkOptions;
 use crate::output::{Output, print_json};
 use crate::parameters::ParameterOptions;
@@ -25,6 +28,17 @@ pub enum EpochCommand {
     Schedule {
         #[command(flatten)]
         changes: Box<EpochChanges>,
+        #[command(flatten)]
+        submit: SubmitOptions,
+    },
+    /// Deals the keys of deferred draws to the current producers; the operator signs
+    ///
+    /// `genesis create` and `epoch schedule` deal by themselves. This is needed only after an upgrade to
+    /// protocol version 5 that was prepared or scheduled for a later height.
+    Deal {
+        /// Replaces the present keys, which draws the pending tickets again
+        #[arg(long)]
+        replace: bool,
         #[command(flatten)]
         submit: SubmitOptions,
     },
@@ -72,7 +86,9 @@ impl EpochCommand {
                 let chain = network.client.get_chain().await?;
                 let next = changes.create_epoch(&chain)?;
                 changes.check_transition(&chain, &next)?;
-                let action = create_action(&chain, next);
+                let needs_first_keys = has_deferred_draws(next.protocol_version)
+                    && !has_deferred_draws(chain.protocol_version);
+                let action = create_action(&chain, next)?;
                 let checks = Checks {
                     overrides: Overrides {
                         is_epoch_forced: changes.force,
@@ -87,14 +103,32 @@ impl EpochCommand {
                         checks,
                         output,
                     )
-                    .await
+                    .await?;
+                if needs_first_keys {
+                    let result = match (&submit.prepare, changes.activation_height) {
+                        (None, None) => deal_after_upgrade(&network, &submit).await,
+                        _ => Err(anyhow!("the present protocol version cannot store them")),
+                    };
+                    if let Err(error) = result {
+                        tracing::warn!(
+                            "the producers have no draw keys yet: {error:#}; once the new epoch has started, run `meterchain epoch deal`"
+                        );
+                    }
+                }
+                Ok(())
+            }
+            Self::Deal { replace, submit } => {
+                let network = submit.network.connect().await?;
+                network.wait_for_fresh_node().await?;
+                let call = create_dealing_call(&network.client.get_chain().await?, replace)?;
+                (submit.execute_call(&network, call, Checks::default(), output)).await
             }
         }
     }
 }
 
 /// Where the rules have `change_epoch`, the chain itself refuses the action once `chain` is outdated.
-fn create_action(chain: &ChainInfo, next: EpochConfig) -> SystemAction {
+fn create_action(chain: &ChainInfo, next: EpochConfig) -> anyhow::Result<SystemAction> {
     let EpochConfig {
         activation_height,
         protocol_version,
@@ -113,17 +147,17 @@ fn create_action(chain: &ChainInfo, next: EpochConfig) -> SystemAction {
         protocol_version,
         producers: producers.clone(),
         parameters: parameters.clone(),
-        draw_keys: None,
+        draw_keys: deal_to_next_producers(chain, &producers)?,
     };
     if Rules::find(chain.protocol_version).is_none_or(|rules| action.exists_under(rules)) {
-        return action;
+        return Ok(action);
     }
-    SystemAction::ScheduleEpoch {
+    Ok(SystemAction::ScheduleEpoch {
         activation_height,
         protocol_version,
         producers,
         parameters,
-    }
+    })
 }
 
 impl EpochChanges {

@@ -11,6 +11,7 @@ mod contract;
 mod delegation;
 mod demo;
 mod devnet;
+mod draw_keys;
 mod epoch;
 mod export;
 mod files;

@@ -160,6 +160,9 @@ pub struct ChainInfo {
     /// The epoch that the operator has scheduled.
     #[schema(value_type = Option<schema::Epoch>, required)]
     pub next_epoch: Option<EpochConfig>,
+    /// Whether the producers have the keys of deferred draws. Release 0.4.0 omits it.
+    #[serde(default)]
+    pub has_draw_keys: bool,
     /// Whether the chain allows publicly derivable keys.
     pub is_devnet: bool,
 }

@@ -32,6 +32,8 @@ pub enum SdkError {
     ImpureIndexFunction = 4_000_000_008,
     /// An account or a contract called an action that only runs as a scheduled call.
     NotScheduled = 4_000_000_009,
+    /// An account or a contract called an action that only runs to settle a ticket.
+    NotSettlement = 4_000_000_010,
 }
 
 /// Fails the transaction with `error`. Its writes are dropped, and the sender is billed.

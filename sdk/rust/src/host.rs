@@ -68,6 +68,10 @@ declare_imports! {
         action: *const u8, action_len: usize, key: u64, slot: u64, args: *const u8, args_len: usize
     );
     unsafe fn cancel_scheduled_call(action: *const u8, action_len: usize, key: u64) -> u32;
+    unsafe fn defer_draw(
+        action: *const u8, action_len: usize, args: *const u8, args_len: usize, max_fuel: u64
+    );
+    safe fn is_settlement() -> u32;
 }
 
 /// Results up to this length are read on the stack, with one host call.

@@ -39,6 +39,7 @@ mod context;
 mod crypto;
 mod data;
 mod debug_log;
+mod deferred_draw;
 mod error;
 mod expand;
 mod host;
@@ -68,6 +69,7 @@ pub use context::{
 };
 pub use crypto::{compute_sha256, verify_ed25519};
 pub use data::Data;
+pub use deferred_draw::redeem_ticket;
 pub use error::{ContractError, OrOverflow, SdkError, abort, abort_overflow};
 pub use index::{AnyIndex, Index, IndexFunction, IndexOf};
 pub use indexed_table::IndexedTable;
@@ -98,7 +100,7 @@ pub mod prelude {
         Call, ContractError, Data, Event, Generator, Index, IndexedTable, Name, OrOverflow, Random,
         RevealStatus, RevealTicket, SeededGenerator, Table, abort, action, compute_sha256,
         get_caller, get_contract, get_cpu_us, get_direct_sender, get_height, get_sender, get_slot,
-        get_time_us, has_account, log, require_scheduled_call, reserve_fuel, table, verify_ed25519,
-        view,
+        get_time_us, has_account, log, redeem_ticket, require_scheduled_call, reserve_fuel, table,
+        verify_ed25519, view,
     };
 }

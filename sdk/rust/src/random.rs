@@ -1,4 +1,4 @@
-//! Randomness: immediate draws, and pay-then-reveal tickets for valuable prizes.
+//! Random numbers, immediate draws, and the pay-then-reveal tickets of protocol versions 1 to 4.
 
 use crate::view_guard::refuse_in_view;
 use crate::{Data, SdkError, abort, get_height, host};
@@ -42,10 +42,11 @@ pub fn reserve_fuel(fuel: u64) -> Generator {
     Generator(())
 }
 
-/// Draws from the block's seed. Each draw is one of the receipt's at most 256 inputs.
+/// Draws from the block's seed, or from a ticket's. Each draw is one of the receipt's at most 256 inputs.
 ///
-/// Players cannot predict a draw, but the block's producer can: see [`RevealTicket`].
-pub struct Generator(());
+/// The block's producer knows an immediate draw. For anything of value, use
+/// [`Call::defer_draw`](crate::Call::defer_draw).
+pub struct Generator(pub(crate) ());
 
 impl Generator {
     /// Fills `output` with random bytes.
@@ -105,7 +106,8 @@ pub fn get_block_seed(height: u64) -> [u8; 32] {
     seed
 }
 
-/// A commitment to the seed of a future block, which no producer knows yet.
+/// A commitment to the seed of a future block, for protocol versions without
+/// [`Call::defer_draw`](crate::Call::defer_draw). The producers of that block and of those before it can bias it.
 ///
 /// One action takes the payment and stores the ticket. A later action removes the ticket and calls
 /// [`reveal`](Self::reveal). The result is fixed by then, so failing or repeating the second action

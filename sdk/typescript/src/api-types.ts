@@ -300,6 +300,8 @@ export interface components {
        * @description The epoch of the next block.
        */
       epoch: number;
+      /** @description Whether the producers have the keys of deferred draws. Release 0.4.0 omits it. */
+      has_draw_keys?: boolean;
       /**
        * Format: int32
        * @description The number of the latest recovery on the node's branch, or 0.

@@ -123,7 +123,7 @@ impl<'a> Module<'a> {
     fn find_action_with_path(&self, target: &str) -> Result<Option<&'a str>> {
         let mut summaries = vec![Summary::default(); self.function_types.len()];
         for (summary, name) in summaries.iter_mut().zip(&self.imports) {
-            summary.returns_after_draw = *name == "draw_random";
+            summary.returns_after_draw = matches!(*name, "draw_random" | "is_settlement");
             summary.calls_target = *name == target;
         }
         // Summaries and loops only gain facts, so this ends.

@@ -58,6 +58,8 @@ pub fn parse_key(key: &[u8]) -> Option<(&'static str, String, &[u8])> {
         state_key::CANCELLED_CALL_PREFIX => {
             return Some(("cancelled_call", hex::encode(rest), &[]));
         }
+        state_key::DRAW_KEYS_PREFIX => return Some(("draw_keys", hex::encode(rest), &[])),
+        state_key::TICKET_PREFIX => return Some(("tickets", hex::encode(rest), &[])),
         state_key::CODE_PREFIX => return Some(("code", hex::encode(rest), &[])),
         state_key::EPOCH_PREFIX => return Some(("epoch", format_epoch(rest)?, &[])),
         state_key::MISSED_TURNS_PREFIX => return Some(("missed_turns", format_epoch(rest)?, &[])),

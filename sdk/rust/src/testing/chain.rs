@@ -183,19 +183,48 @@ impl TestChain {
             script: mem::take(&mut self.script),
         };
         let execution = self.send_request(RequestKind::Execute, &transaction);
-        let diagnostics = self.send_request(RequestKind::GetDiagnostics, &());
         let failed_call_index = self.send_request(RequestKind::GetFailedCallIndex, &());
+        self.create_receipt(&call.action, execution, failed_call_index)
+    }
+
+    #[track_caller]
+    fn create_receipt<R: Data>(
+        &mut self,
+        action: &str,
+        execution: protocol::Execution,
+        failed_call_index: Option<u8>,
+    ) -> Receipt<R> {
+        let diagnostics = self.send_request(RequestKind::GetDiagnostics, &());
         let receipt = Receipt::from_execution(execution, diagnostics, failed_call_index);
         for message in &receipt.logs {
-            std::println!("{}: {message}", call.action);
+            std::println!("{action}: {message}");
         }
         assert!(
             self.allows_warnings || receipt.warnings.is_empty(),
-            "action `{}`: {}",
-            call.action,
+            "action `{action}`: {}",
             receipt.warnings.join("; ")
         );
         receipt
+    }
+
+    /// Settles the selected contract's oldest ticket, whose action returns `R`. Scripted draws apply.
+    /// Nothing else settles a ticket, so a test can send other calls in between.
+    ///
+    /// # Panics
+    /// If there is no ticket. Also if the settlement or one of its calls fails, unless
+    /// [`allow_warnings`](Self::allow_warnings) was called.
+    #[track_caller]
+    pub fn settle_ticket<R: Data>(&mut self) -> Receipt<R> {
+        let settlement = protocol::Settlement {
+            contract: self.contract,
+            height: self.height,
+            time_us: self.time_us,
+            seed: self.seed,
+            script: mem::take(&mut self.script),
+        };
+        let execution: Option<_> = self.send_request(RequestKind::SettleTicket, &settlement);
+        let (action, execution): (String, _) = execution.expect("the contract has no ticket");
+        self.create_receipt(&action, execution, None)
     }
 
     /// Runs a `#[view]` function of the selected contract.

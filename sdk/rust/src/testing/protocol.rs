@@ -52,6 +52,8 @@ pub enum RequestKind {
     SetEnvelope,
     /// `()`; the response is the `failed_call_index` of the latest transaction, an `Option<u8>`.
     GetFailedCallIndex,
+    /// [`Settlement`]; the response is the action and its [`Execution`], if there is a ticket.
+    SettleTicket,
 }
 
 #[derive(Data)]
@@ -139,6 +141,15 @@ pub struct Envelope {
 }
 
 /// `return_value` is the concatenation of those of all calls, which encodes their tuple.
+#[derive(Data)]
+pub struct Settlement {
+    pub contract: Name,
+    pub height: u64,
+    pub time_us: u64,
+    pub seed: u64,
+    pub script: Script,
+}
+
 #[derive(Data)]
 pub struct Execution {
     pub outcome: Outcome,

@@ -5,8 +5,10 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use meterchain_chain::records::read_epoch;
 use meterchain_models::{ChainInfo, ChainParameters, NodeStatus, Readiness};
+use meterchain_state::StateReader;
 use meterchain_types::{
     MAX_LIFETIME_SLOTS, PRECISION, PROTOCOL_VERSION, SLOT_DURATION_US, WINDOW_SLOTS,
+    compute_producers_hash, state_key,
 };
 use serde_json::json;
 
@@ -62,6 +64,7 @@ pub async fn get_chain(scope: RequestScope) -> ApiResult<Response> {
 
 fn describe_chain(RequestScope { context, head, .. }: &RequestScope) -> ApiResult<ChainInfo> {
     let epoch = &head.chain_state.epoch;
+    let keys_key = state_key::draw_keys(&compute_producers_hash(&epoch.producers));
     Ok(ChainInfo {
         chain_id: context.chain_id,
         incarnation: head.get_incarnation(),
@@ -76,6 +79,7 @@ fn describe_chain(RequestScope { context, head, .. }: &RequestScope) -> ApiResul
             max_lifetime_slots: MAX_LIFETIME_SLOTS,
         },
         next_epoch: read_epoch(&head.chain_state.state, epoch.epoch + 1)?,
+        has_draw_keys: head.chain_state.state.get(&keys_key)?.is_some(),
         is_devnet: context.is_devnet,
     })
 }

@@ -12,7 +12,7 @@ use self::sandbox::Sandbox;
 
 pub fn serve_requests() -> anyhow::Result<()> {
     let (input, output) = (&mut io::stdin().lock(), &mut io::stdout().lock());
-    let mut sandbox = Sandbox::new();
+    let mut sandbox = Sandbox::new()?;
     write_frame(output, &VERSION)?;
     while !input.fill_buf()?.is_empty() {
         match read_frame(input)? {
@@ -46,6 +46,9 @@ pub fn serve_requests() -> anyhow::Result<()> {
                 write_frame(output, &sandbox.get_due_slot(read_frame(input)?)?)
             }
             RequestKind::SetPaused => write_frame(output, &sandbox.set_paused(read_frame(input)?)?),
+            RequestKind::SettleTicket => {
+                write_frame(output, &sandbox.settle_ticket(read_frame(input)?)?)
+            }
             RequestKind::GetDiagnostics => {
                 read_frame::<()>(input)?;
                 write_frame(output, &sandbox.diagnostics)

@@ -1,8 +1,9 @@
 //! An in-memory state on which test transactions run through the node's own execution function.
 
 mod scheduled_calls;
+mod tickets;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
@@ -17,8 +18,8 @@ use meterchain_sdk::testing::{self, EmittedEvent, protocol};
 use meterchain_state::{State, StateReader};
 use meterchain_types::{
     Account, ContractRecord, ContractVersion, EpochConfig, ErrorCode, Hash, Name, Outcome,
-    PROTOCOL_VERSION, Parameters, Refusal, Transaction, UsageWindow, Version, encode, get_slot,
-    state_key,
+    PROTOCOL_VERSION, Parameters, Refusal, Ticket, Transaction, UsageWindow, Version,
+    compute_producers_hash, encode, get_slot, state_key,
 };
 use meterchain_vm::{Engine, validate_module};
 
@@ -41,6 +42,8 @@ pub struct Sandbox {
     history_height: u64,
     history_seed: u64,
     transaction_count: u64,
+    /// The tickets that are not settled, oldest first.
+    tickets: VecDeque<Ticket>,
     /// Of the latest transaction.
     pub diagnostics: protocol::Diagnostics,
     pub failed_call_index: Option<u8>,
@@ -49,9 +52,14 @@ pub struct Sandbox {
 }
 
 impl Sandbox {
-    pub fn new() -> Self {
-        Self {
-            state: State::empty(),
+    pub fn new() -> Result<Self> {
+        // A commit requires only that the record exists.
+        let keys_key = state_key::draw_keys(&compute_producers_hash(&[]));
+        let writes = [(keys_key, Some(Bytes::from_static(&[0])))]
+            .into_iter()
+            .collect();
+        Ok(Self {
+            state: State::empty().apply(writes, &WorkerPool::inline())?,
             epoch: EpochConfig {
                 version: Version,
                 epoch: 0,
@@ -66,10 +74,11 @@ impl Sandbox {
             history_height: 0,
             history_seed: 0,
             transaction_count: 0,
+            tickets: VecDeque::new(),
             diagnostics: protocol::Diagnostics::default(),
             failed_call_index: None,
             envelope: protocol::Envelope::default(),
-        }
+        })
     }
 
     pub fn deploy_contract(
@@ -302,7 +311,9 @@ impl Sandbox {
         }
     }
 
-    fn describe_execution(&self, output: TransactionOutput) -> protocol::Execution {
+    /// Also takes the tickets of `output`.
+    fn describe_execution(&mut self, output: TransactionOutput) -> protocol::Execution {
+        (self.tickets).extend(output.receipt.events.iter().filter_map(Ticket::from_event));
         let warnings = output.find_draw_warnings();
         let receipt = output.receipt;
         let abort_code = match receipt.error_code {
