@@ -15,9 +15,6 @@ pub(crate) const MAX_BATCH_SIZE: usize = 1_000;
 #[derive(Clone, Debug, Serialize, Deserialize, documented::DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct ApiConfig {
-    /// The name by which gateways know the node. It is the `name` of the configuration file.
-    #[serde(skip)]
-    pub node_name: String,
     /// Serves the API together with metrics and snapshots, without TLS. The default is 127.0.0.1 at
     /// the port of `api_address` plus 1,000.
     pub admin_address: Option<SocketAddr>,
@@ -64,7 +61,6 @@ pub struct ApiConfig {
 impl Default for ApiConfig {
     fn default() -> Self {
         Self {
-            node_name: String::new(),
             admin_address: None,
             public_admin_routes: None,
             public_raw_blocks: None,

@@ -14,6 +14,8 @@ type SnapshotFuture = futures::future::BoxFuture<'static, Result<bytes::Bytes, S
 
 /// The parts of the node that the API uses.
 pub struct Services {
+    /// The name by which gateways know the node.
+    pub node_name: String,
     /// Runs simulations.
     pub chain: Chain,
     /// Holds the final blocks and their indexes.

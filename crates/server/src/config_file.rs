@@ -20,8 +20,7 @@ pub enum RoleConfig {
 pub fn load_role_config(path: &Path) -> anyhow::Result<RoleConfig> {
     let directory = path.parent().unwrap_or(Path::new(""));
     if !parse_file::<toml::Table>(path)?.contains_key("gateway") {
-        let mut config = resolve_paths(parse_file(path)?, directory);
-        config.api.node_name = config.name.clone();
+        let config = resolve_paths(parse_file(path)?, directory);
         return Ok(RoleConfig::Node(Box::new(config)));
     }
     let mut config: GatewayNodeConfig = parse_file(path)?;

@@ -3,7 +3,6 @@
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use commonware_runtime::{Runner as _, Supervisor as _, tokio as runtime};
@@ -33,7 +32,6 @@ use crate::preflight::check_config;
 use crate::signals::{catch_hangups, handle_signals, is_terminating};
 
 const MAX_DEFAULT_WORKER_THREADS: usize = 16;
-const FAULT_CONTROLS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Runs a node until SIGTERM, SIGINT or a local fault. Its data needs no shutdown sequence.
 pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
@@ -191,6 +189,7 @@ async fn serve_node(
         (config.producer.as_ref()).map(|producer| PeerProbes::start(producer, &network_keys));
     let region_metrics = node.metrics.clone();
     let services = Services {
+        node_name: config.name.clone(),
         read_snapshot: Arc::new(move |query| Box::pin(snapshots.clone().answer_query(query))),
         chain: node.chain.clone(),
         history: history.with_archive(),
@@ -252,7 +251,7 @@ fn open_resources(
         let injector = Arc::new(FaultInjector::open(path.clone())?);
         clocks.wall = injector.clone();
         peer_filter = injector.clone();
-        tokio::spawn(poll_fault_controls(injector));
+        tokio::spawn(injector.poll_controls());
     }
     let (history, state_store) = directory.open_stores(config)?;
     let datagram_socket = config.producer.as_ref().and_then(|producer| {
@@ -280,13 +279,4 @@ fn open_resources(
         peer_filter,
         evidence_directory: Some(directory.get_evidence_path()),
     })
-}
-
-async fn poll_fault_controls(injector: Arc<FaultInjector>) {
-    loop {
-        tokio::time::sleep(FAULT_CONTROLS_POLL_INTERVAL).await;
-        if let Err(error) = injector.reload_controls() {
-            warn!("{error:#}");
-        }
-    }
 }

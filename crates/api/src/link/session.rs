@@ -262,7 +262,7 @@ impl Session {
         let head = context.source.get_head();
         self.states.insert_head(&head.chain_state);
         let status = FollowerStatus {
-            name: context.config.node_name.clone(),
+            name: context.get_node_services()?.node_name.clone(),
             chain_id: context.chain_id,
             incarnation: head.get_incarnation(),
             highest_incarnation: context

@@ -134,6 +134,7 @@ pub fn run_with_history(
         let suspended_seconds = Arc::new(AtomicU64::new(0));
         let boot_offset = suspended_seconds.clone();
         let services = Services {
+            node_name: "f0".to_owned(),
             read_boot_time: Arc::new(move || {
                 read_boot_time() + Duration::from_secs(boot_offset.load(Ordering::Relaxed))
             }),
