@@ -10,7 +10,6 @@ use meterchain_types::{Block, SignedHeader};
 use tokio::time::timeout;
 
 use crate::error::{LinkError, Violation};
-use crate::failover::SILENCE_TIMEOUT;
 use crate::shared::{CALL_TIMEOUT, Session, Shared};
 use crate::state::ProvenState;
 
@@ -152,14 +151,13 @@ impl Publisher<'_> {
     }
 
     fn create_report(&self, status: &FollowerStatus) -> SyncReport {
-        let (session, is_connected) = (Arc::downgrade(self.session), status.is_connected);
-        let is_live = |session: Arc<Session>| {
-            session.is_open() && session.feed.get_silence() < SILENCE_TIMEOUT
-        };
+        let shared = Arc::downgrade(self.shared);
         SyncReport {
             phase: status.phase,
             max_delay: status.max_delay_ms.map(Duration::from_millis),
-            is_connected: Arc::new(move || is_connected && session.upgrade().is_some_and(is_live)),
+            is_connected: Arc::new(move || {
+                shared.upgrade().is_some_and(|shared| shared.is_connected())
+            }),
         }
     }
 

@@ -13,6 +13,7 @@ use tokio::time::timeout;
 
 use crate::blocks::BlockQueue;
 use crate::error::LinkError;
+use crate::follower::find_obstacle;
 use crate::interests::Interests;
 use crate::link::Link;
 use crate::metrics::Metrics;
@@ -41,11 +42,32 @@ pub struct Shared {
     pub head: watch::Sender<Option<Arc<ProvenState>>>,
     pub submissions: SubmissionQueue,
     pub code: CodeCache,
-    /// Bounds the feeds that catch up at once, so that they cannot fill a link.
-    pub search_permits: Semaphore,
+    pub permits: Permits,
     /// Tells the supervisor that a follower has come or gone.
     pub follower_signal: Notify,
     pub metrics: Metrics,
+}
+
+/// Bounds the concurrent requests of each slow kind. Together they stay below the number at which a
+/// follower stops reading a link, so none of them delays a submission or a read of the state.
+pub struct Permits {
+    /// Of feeds that catch up.
+    pub searches: Semaphore,
+    pub lookups: Semaphore,
+    /// Of transactions that are past their expiry, whose blocks can be anywhere in the history.
+    pub old_lookups: Semaphore,
+    pub forwarded_requests: Semaphore,
+}
+
+impl Default for Permits {
+    fn default() -> Self {
+        Self {
+            searches: Semaphore::new(64),
+            lookups: Semaphore::new(1_024),
+            old_lookups: Semaphore::new(64),
+            forwarded_requests: Semaphore::new(1_024),
+        }
+    }
 }
 
 pub struct Follower {
@@ -96,6 +118,15 @@ impl Session {
 impl Shared {
     pub fn is_active(&self, session: &Arc<Session>) -> bool {
         (self.active.borrow().as_ref()).is_some_and(|active| Arc::ptr_eq(active, session))
+    }
+
+    /// Returns whether a usable follower, active or not, reports that it reaches the producers.
+    pub fn is_connected(&self) -> bool {
+        self.followers.iter().any(|follower| {
+            let view = follower.view.lock();
+            (view.status.as_ref()).is_some_and(|status| status.is_connected)
+                && find_obstacle(self, &view).is_none()
+        })
     }
 
     /// Sends `request` to the active follower, and to each successor until `check_reply` accepts a

@@ -18,7 +18,7 @@ use crate::error::LinkError;
 use crate::shared::{CALL_TIMEOUT, Session, Shared};
 
 /// Under load, batches start this far apart. A follower admits at longer intervals.
-const BATCH_INTERVAL: Duration = Duration::from_millis(2);
+const BATCH_INTERVAL: Duration = Duration::from_millis(4);
 /// A batch ends with the submission that takes it beyond this size.
 const MAX_BATCH_BYTES: usize = 256 << 10;
 const RESUBMISSION_BATCH_SIZE: usize = 512;

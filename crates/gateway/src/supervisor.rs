@@ -14,7 +14,7 @@ use meterchain_types::{
 };
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 use tracing::info;
 
@@ -31,7 +31,6 @@ use crate::verifier::Verifier;
 const SELECTION_INTERVAL: Duration = Duration::from_millis(50);
 /// A starting gateway waits this long for all followers, since any of them can know of a recovery.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_SEARCH_COUNT: usize = 64;
 /// They wait for followers, not for a processor.
 const DEFAULT_READ_THREAD_COUNT: usize = 64;
 
@@ -78,7 +77,7 @@ impl Gateway {
             head: watch::Sender::new(None),
             submissions: Default::default(),
             code: Default::default(),
-            search_permits: Semaphore::new(MAX_SEARCH_COUNT),
+            permits: Default::default(),
             follower_signal: Notify::new(),
             metrics: Default::default(),
             resources: resources.clone(),

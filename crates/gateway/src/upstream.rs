@@ -13,6 +13,7 @@ use meterchain_api::{ApiError, ApiResult, Lookup, RemoteHead, Upstream};
 use meterchain_models::FollowerReport;
 use meterchain_storage::StoredTransaction;
 use meterchain_types::{Block, SignedHeader, SignedTransaction, TransactionId};
+use tokio::time::timeout;
 
 use crate::error::{LinkError, Violation};
 use crate::follower::describe_follower;
@@ -34,6 +35,17 @@ impl Shared {
     }
 
     async fn look_up_transactions(&self, ids: &[TransactionId]) -> ApiResult<Vec<Lookup>> {
+        let slot = self
+            .head
+            .borrow()
+            .as_ref()
+            .map_or(0, |head| head.header.slot);
+        let permits = match ids.iter().any(|id| id.expiry_slot() < slot) {
+            true => &self.permits.old_lookups,
+            false => &self.permits.lookups,
+        };
+        let _permit = (timeout(CALL_TIMEOUT, permits.acquire()).await)
+            .map_err(|_| ApiError::overloaded("too many lookups wait for the follower"))?;
         {
             let mut interests = self.interests.lock();
             ids.iter().for_each(|id| interests.watch_id(*id));
@@ -96,7 +108,7 @@ impl Shared {
     }
 
     async fn find_block(&self, search: BlockSearch) -> ApiResult<(u64, Option<ProvenBlock>)> {
-        let _permit = self.search_permits.acquire().await;
+        let _permit = self.permits.searches.acquire().await;
         let check_reply = |reply| {
             let Reply::Block(height, block) = reply else {
                 return Err(LinkError::unexpected_reply());
@@ -245,7 +257,13 @@ impl Upstream for Followers {
             Reply::Response(response) => Ok(response),
             _ => Err(LinkError::unexpected_reply()),
         };
-        Box::pin((self.0).call_follower(Request::Forward(request), LONG_CALL_TIMEOUT, check_reply))
+        Box::pin(async move {
+            let _permit = (self.0.permits.forwarded_requests.try_acquire())
+                .map_err(|_| ApiError::overloaded("too many requests wait for the follower"))?;
+            (self.0)
+                .call_follower(Request::Forward(request), LONG_CALL_TIMEOUT, check_reply)
+                .await
+        })
     }
 
     fn get_first_height(&self) -> u64 {

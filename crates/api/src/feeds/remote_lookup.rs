@@ -2,8 +2,9 @@
 
 use meterchain_models::{ReceiptDetail, TransactionResult, TransactionStatus};
 use meterchain_types::{SignedTransaction, TransactionId};
+use tokio::time::timeout;
 
-use crate::caller::Caller;
+use crate::caller::{Caller, MIN_HEIGHT_TIMEOUT};
 use crate::context::Context;
 use crate::error::ApiError;
 use crate::feeds::history_lookup::LookupOutput;
@@ -24,11 +25,21 @@ pub async fn submit_to_follower(
     min_heights: MinHeights,
 ) -> Vec<TransactionResult> {
     let ids = Vec::from_iter(transactions.iter().map(SignedTransaction::id));
-    // Nearly all clients then have the same heights, and share a batch.
+    if context.source.get_head().chain_state.header.height < min_heights.admission {
+        let wait = context.source.wait_for_height(min_heights.admission);
+        let _ = Box::pin(timeout(MIN_HEIGHT_TIMEOUT, wait)).await;
+    }
+    // Few distinct heights remain, so no client can make the batches small. No follower reaches
+    // `u64::MAX`, and so each answers `not_ready` unless the transaction is decided.
     let height = context.source.get_head().chain_state.header.height;
+    let admission = if height < min_heights.admission {
+        u64::MAX
+    } else {
+        height
+    };
     let min_heights = MinHeights {
-        admission: min_heights.admission.max(height),
-        refusal: min_heights.refusal.max(height),
+        admission,
+        refusal: min_heights.refusal.max(admission),
     };
     let admissions = upstream
         .submit_transactions(transactions, min_heights)

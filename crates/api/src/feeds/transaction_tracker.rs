@@ -92,7 +92,10 @@ impl TransactionTracker {
             }
         });
         watched.request_count += 1;
-        self.notices.push_back(notice);
+        // A socket watches before it submits, and a follower reports what was decided earlier.
+        if !(is_admitted && self.inbox.accepts_unapplied && caller.context.gateway.is_some()) {
+            self.notices.push_back(notice);
+        }
     }
 
     /// Returns whether a gateway's lookup has found `id` in the mempool of its follower.

@@ -7,6 +7,7 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::http::StatusCode;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -27,10 +28,17 @@ pub use crate::rows::{RowQuery, RowsRefusal};
 /// The number is the version of the messages.
 pub const LINK_PATH: &str = "/link/1";
 
+/// A follower abandons a [`Request::LookUp`] after this long, before its gateway does.
+pub const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// Returns the limits of both ends. A message can hold a whole block with its proof.
 pub fn create_socket_config() -> WebSocketConfig {
     let max_bytes = Some(2 * MAX_BLOCK_BYTES as usize);
-    (WebSocketConfig::default().max_message_size(max_bytes)).max_frame_size(max_bytes)
+    // The library clears the whole read buffer before each read.
+    (WebSocketConfig::default()
+        .read_buffer_size(16 << 10)
+        .max_message_size(max_bytes))
+    .max_frame_size(max_bytes)
 }
 
 /// Returns the read of every contract's record, which names its ABIs.

@@ -10,6 +10,7 @@ use axum::http::{StatusCode, header};
 use meterchain_models::{ReceiptDetail, TransactionResult, TransactionStatus};
 use meterchain_state::{MultiProof, StateRead};
 use meterchain_types::TransactionId;
+use tokio::time::timeout;
 use tower::ServiceExt;
 
 use super::block_proofs::{load_block, prove_stored_entries, wait_for_finality};
@@ -41,10 +42,25 @@ pub async fn answer_request(
     match request {
         Request::Submit(transactions, min_heights) => {
             let results = admit_transactions(caller, transactions, min_heights).await;
-            let admissions = results.into_iter().map(describe_admission);
+            let head = context.source.get_head();
+            // The mempool can still hold a transaction whose block the link has sent without it.
+            let is_decided = |id| may_be_decided(context, &head.chain_state, &id);
+            let admissions = results.into_iter().map(|result| {
+                match result.id.is_some_and(is_decided)
+                    && result.status == TransactionStatus::Pending
+                {
+                    true => Admission::Unknown,
+                    false => describe_admission(result),
+                }
+            });
             Ok(Reply::Admissions(admissions.collect()))
         }
-        Request::LookUp(ids) => Box::pin(look_up_transactions(caller, ids)).await,
+        Request::LookUp(ids) => {
+            let lookup = Box::pin(timeout(LOOKUP_TIMEOUT, look_up_transactions(caller, ids)));
+            (lookup.await).map_err(|_| {
+                ApiError::overloaded("the follower has not finished the lookup in time")
+            })?
+        }
         Request::GetNextHeight => Ok(Reply::NextHeight(next_height)),
         Request::GetAncestry { first_epoch } => {
             let read = move |caller: &Caller| {

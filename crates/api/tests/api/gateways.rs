@@ -78,6 +78,22 @@ fn gateway_gets_only_its_own_receipts_and_they_equal_those_of_the_follower() {
 }
 
 #[test]
+fn resend_from_another_gateway_finds_a_block_that_the_mempool_lacks() {
+    run_gateway_test(Rules::V5, async |mut fixture| {
+        let gateway = fixture.start_ready_gateway().await;
+        let transaction = sign_transfer(&fixture, "player0");
+        let results = (fixture.follower).submit_batch("", std::slice::from_ref(&transaction));
+        assert_eq!(results.await.unwrap()[0]["status"], "pending");
+        fixture
+            .follower
+            .publish_block(std::slice::from_ref(&transaction));
+        fixture.wait_for_gateway(&gateway).await;
+        let results = gateway.server.submit_batch("", &[transaction]);
+        assert_eq!(results.await.unwrap()[0]["status"], "final");
+    });
+}
+
+#[test]
 fn refusal_and_expiry_reach_the_client() {
     run_gateway_test(Rules::V5, async |mut fixture| {
         let gateway = fixture.start_ready_gateway().await;
