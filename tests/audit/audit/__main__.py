@@ -50,6 +50,9 @@ def parse_arguments() -> argparse.Namespace:
     )
     run.add_argument("--producers", type=int, default=4)
     run.add_argument("--followers", type=int, default=1)
+    run.add_argument(
+        "--gateways", type=int, default=0, help="they need protocol 5, so the chain starts on it"
+    )
     run.add_argument("--rounds", type=int, default=1, help="how often each fault is injected")
     run.add_argument("--faults", nargs="+", choices=ALL_FAULTS, default=list(FAULTS))
     run.set_defaults(record_devnet=record_faults)
@@ -113,12 +116,14 @@ def record_running_devnet(arguments: argparse.Namespace) -> None:
 
 
 def record_faults(arguments: argparse.Namespace, options: RecordingOptions) -> None:
+    has_upgrades = upgrade_protocol.__name__ in arguments.faults and not arguments.gateways
     start_devnet(
         options.devnet_directory,
         arguments.producers,
         arguments.followers,
+        arguments.gateways,
         arguments.accounts,
-        protocol_version=1 if upgrade_protocol.__name__ in arguments.faults else None,
+        protocol_version=1 if has_upgrades else None,
     )
     devnet = Devnet(options.devnet_directory, options.output_directory / FAULTS_FILE)
     record_session(

@@ -67,6 +67,11 @@ def build_timelines(exchanges: list[Exchange]) -> dict[str, NodeTimeline]:
     return {node: NodeTimeline(selected) for node, selected in exchanges_by_node.items()}
 
 
+def is_gateway(node: str) -> bool:
+    """A devnet names its gateways g0, g1 and so on. They store no blocks."""
+    return node.startswith("g")
+
+
 def is_ready_answer(exchange: Exchange) -> bool:
     return exchange.kind != Kind.STATUS or bool(exchange.response["ready"])
 
@@ -114,7 +119,7 @@ def check_local_durability(
 ) -> None:
     """Requires that a node with an intact disk has what it confirmed, even before it is ready."""
     for node, timeline in timelines.items():
-        if node in damaged_nodes:
+        if node in damaged_nodes or is_gateway(node):
             continue
         damage_times = [
             fault.time for fault in record.faults if fault.damages_disk and node in fault.nodes

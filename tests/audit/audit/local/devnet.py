@@ -22,6 +22,7 @@ def start_devnet(
     directory: Path,
     producer_count: int,
     follower_count: int,
+    gateway_count: int,
     account_count: int,
     protocol_version: int | None,
 ) -> None:
@@ -42,6 +43,7 @@ def start_devnet(
         f"--dir={directory}",
         f"--producers={producer_count}",
         f"--followers={follower_count}",
+        f"--gateways={gateway_count}",
         f"--accounts-file={accounts_path}",
         f"--standbys={producer_count - 2 * ((producer_count - 1) // 3)}",
         *([f"--protocol-version={protocol_version}"] if protocol_version else []),
@@ -70,7 +72,7 @@ class Devnet:
 
     @property
     def followers(self) -> list[str]:
-        """The nodes outside the current producer set, which include standbys."""
+        """The nodes outside the current producer set, which include standbys and gateways."""
         return [name for name in self.nodes.names if name not in self.producers]
 
     @property

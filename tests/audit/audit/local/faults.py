@@ -204,7 +204,7 @@ def corrupt_files(devnet: Devnet, random: Random) -> None:
 
 def fill_disk(devnet: Devnet, random: Random) -> None:
     """Fails a node's next block write midway with a file size limit, which needs no root."""
-    node = random.choice(devnet.nodes.names)
+    node = random.choice(devnet.nodes.storing_names)
     if (process_id := devnet.find_process_id(node)) is None:
         raise AuditError(f"{node} exited unexpectedly:\n{devnet.read_log_tail(node)}")
     segment = max((devnet.data_directories[node] / "history").glob("*.log"))
@@ -282,7 +282,7 @@ def halt_chain(devnet: Devnet, random: Random) -> int:
         devnet.run_verb("partition", nodes)
         time.sleep(3)
         if (height := devnet.nodes.fetch_highest_height()) in fetch_heights(
-            devnet, devnet.followers
+            devnet, [node for node in devnet.followers if node in devnet.nodes.storing_names]
         ):
             return height
         devnet.run_verb("heal", [])

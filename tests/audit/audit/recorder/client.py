@@ -39,6 +39,7 @@ class Nodes:
         nodes = read_json(devnet_directory / "devnet.json")["nodes"]
         self.urls: dict[str, str] = {node["name"]: node["api_url"] for node in nodes}
         self.names = list(self.urls)
+        self.storing_names = [node["name"] for node in nodes if node["role"] != "gateway"]
 
     def create_connection(
         self, node: str, timeout: float = REQUEST_TIMEOUT_SECONDS

@@ -77,7 +77,8 @@ def collect_end_state(
         except AuditError as error:
             end_state.headers[node] = []
             failures.append(str(error))
-    source = max(heights, key=lambda node: len(end_state.headers[node]))
+    sources = [node for node in heights if node in nodes.storing_names]
+    source = max(sources, key=lambda node: len(end_state.headers[node]))
     dump = run_meterchain("state", "dump", "--url", nodes.urls[source], "--json")
     (output_directory / STATE_FILE).write_text(dump)
     try:
