@@ -82,13 +82,19 @@ test("a player signs up, adds a second device, and removes the first after losin
 
   // The player touches the new device to create its passkey, and then the phone to approve it.
   const { session, authenticatorId } = phone;
-  const setPresence = (enabled: boolean) =>
-    session.send("WebAuthn.setAutomaticPresenceSimulation", { authenticatorId, enabled });
   const secondId = await addAuthenticator(session, "usb");
-  await setPresence(false);
-  await phone.page.route(/v1\/simulate/, (route) => setPresence(true).then(() => route.continue()), {
-    times: 1,
-  });
+  async function selectAuthenticator(selectedId: string) {
+    for (const id of [authenticatorId, secondId]) {
+      const options = { authenticatorId: id, enabled: id === selectedId };
+      await session.send("WebAuthn.setAutomaticPresenceSimulation", options);
+    }
+  }
+  await selectAuthenticator(secondId);
+  await phone.page.route(
+    /v1\/simulate/,
+    (route) => selectAuthenticator(authenticatorId).then(() => route.continue()),
+    { times: 1 },
+  );
   await clickButton(phone.page, "Add a device");
   await expectText(phone.page.getByRole("region", { name: "Devices" })).toContain("ann has 2 passkeys");
   await saveScreenshot(phone.page, "game-passkeys");

@@ -1,4 +1,7 @@
-//! The task that admits transactions in batches, behind bounded queues.
+//! The tasks that admit transactions in batches, behind bounded queues.
+//!
+//! A passkey's signature costs as much as dozens of others, and anyone can forge one for free. Such
+//! transactions therefore have a task, queues and a CPU budget of their own, and delay only each other.
 
 use std::collections::VecDeque;
 use std::num::NonZeroU8;
@@ -23,6 +26,8 @@ const BATCH_SIZE: usize = 512;
 /// While the queues keep up, batches start this far apart. Verifying larger batches nearly halves
 /// the cost of a signature.
 const TICK: Duration = Duration::from_millis(8);
+/// The passkeys' queues are this much smaller, so that a full one drains within about two seconds.
+const PASSKEY_QUEUE_DIVISOR: u32 = 16;
 
 /// The limits of the admission task.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, documented::DocumentedFields)]
@@ -60,18 +65,16 @@ fn select_queue_index(byte_count: usize) -> usize {
     usize::from(byte_count > SMALL_REQUEST_BYTES)
 }
 
-/// A handle to the admission task, which ends when the last handle is dropped.
+/// A handle to the admission tasks, which end when the last handle is dropped.
 #[derive(Clone)]
 pub struct Admission {
-    mempool: Mempool,
-    requests: mpsc::UnboundedSender<Request>,
-    /// One permit for each byte that a queue can still take.
-    queue_space: [Arc<Semaphore>; 2],
+    ordinary: TaskHandle,
+    passkeys: TaskHandle,
 }
 
 impl Admission {
-    /// Starts the task on a dedicated thread of `context`. A backlog is checked on half as
-    /// many threads as `verifier` has, which execution does not share.
+    /// Starts the tasks on dedicated threads of `context`. A backlog is checked on half as many
+    /// threads as `verifier` has, which execution does not share, and one of passkeys on one thread.
     pub fn start(
         context: impl Spawner + Clock,
         mempool: Mempool,
@@ -79,33 +82,82 @@ impl Admission {
         clocks: Clocks,
         config: AdmissionConfig,
     ) -> Self {
-        let (requests, receiver) = mpsc::unbounded_channel();
-        let budget = CpuBudget::new(config.max_busy_percent.get());
+        let busy_percent = config.max_busy_percent.get();
+        let passkey_worker = Worker {
+            mempool,
+            core_count: 1,
+            threads: WorkerPool::inline(),
+            verifier: verifier.with_calling_thread(),
+            clocks,
+            budget: CpuBudget::new(busy_percent.div_ceil(2)),
+            exempts_admitted: false,
+            queues: Default::default(),
+        };
         let worker = Worker {
-            mempool: mempool.clone(),
+            mempool: passkey_worker.mempool.clone(),
             core_count: verifier.thread_count() as u64,
             // Without more threads, the task's own checks everything.
             threads: WorkerPool::new(verifier.thread_count() / 2).unwrap_or_default(),
             verifier: verifier.with_calling_thread(),
-            clocks,
-            budget,
+            clocks: passkey_worker.clocks.clone(),
+            budget: CpuBudget::new(busy_percent),
+            exempts_admitted: true,
             queues: Default::default(),
         };
-        context
-            .dedicated()
-            .spawn(|context| worker.run(context, receiver));
-        let queue_space =
-            std::array::from_fn(|_| Arc::new(Semaphore::new(config.max_queued_bytes as usize)));
+        let passkey_bytes = config.max_queued_bytes / PASSKEY_QUEUE_DIVISOR;
         Self {
-            mempool,
-            requests,
-            queue_space,
+            passkeys: TaskHandle::start(context.child("passkeys"), passkey_worker, passkey_bytes),
+            ordinary: TaskHandle::start(context, worker, config.max_queued_bytes),
         }
     }
 
     /// Returns one answer for each of `transactions`, in order. If the queue is full, new
     /// transactions are refused at once with `mempool_full`.
     pub async fn submit(
+        &self,
+        transactions: Vec<SignedTransaction>,
+        origin: Origin,
+    ) -> Vec<AdmissionResult> {
+        let has_passkey = |transaction: &SignedTransaction| transaction.count_passkeys() > 0;
+        if !transactions.iter().any(has_passkey) {
+            return self.ordinary.submit(transactions, origin).await;
+        }
+        let task_indexes = Vec::from_iter(transactions.iter().map(has_passkey).map(usize::from));
+        let (passkeys, ordinary) = transactions.into_iter().partition(has_passkey);
+        let results = tokio::join!(biased; self.ordinary.submit(ordinary, origin), self.passkeys.submit(passkeys, origin));
+        let mut results = [results.0, results.1].map(Vec::into_iter);
+        Vec::from_iter(
+            task_indexes
+                .into_iter()
+                .filter_map(|index| results[index].next()),
+        )
+    }
+}
+
+#[derive(Clone)]
+struct TaskHandle {
+    mempool: Mempool,
+    requests: mpsc::UnboundedSender<Request>,
+    /// One permit for each byte that a queue can still take.
+    queue_space: [Arc<Semaphore>; 2],
+}
+
+impl TaskHandle {
+    fn start(context: impl Spawner + Clock, worker: Worker, max_queued_bytes: u32) -> Self {
+        let (mempool, (requests, receiver)) = (worker.mempool.clone(), mpsc::unbounded_channel());
+        context
+            .dedicated()
+            .spawn(|context| worker.run(context, receiver));
+        Self {
+            mempool,
+            requests,
+            queue_space: std::array::from_fn(|_| {
+                Arc::new(Semaphore::new(max_queued_bytes as usize))
+            }),
+        }
+    }
+
+    async fn submit(
         &self,
         transactions: Vec<SignedTransaction>,
         origin: Origin,
@@ -154,6 +206,8 @@ struct Worker {
     verifier: TransactionVerifier,
     clocks: Clocks,
     budget: CpuBudget,
+    /// Whether the time for admitted transactions is free, since admission control bounds them.
+    exempts_admitted: bool,
     queues: [VecDeque<Request>; 2],
 }
 
@@ -269,11 +323,16 @@ impl Worker {
     }
 
     /// Returns the time to charge: that of the signature checks for each checking thread, and that of
-    /// the others for each core. Admitted transactions are exempt, since the pool's windows bound them.
+    /// the others for each core.
     fn answer_requests(&self, checks: CheckedRequests) -> u64 {
         let batch = list_transactions(&checks.requests);
         let (results, inserted_count) = self.mempool.commit_batch(&batch, checks.checked);
-        let charged_percent = ((batch.len() - inserted_count) * 100).div_ceil(batch.len()) as u64;
+        let exempt_count = if self.exempts_admitted {
+            inserted_count
+        } else {
+            0
+        };
+        let charged_percent = ((batch.len() - exempt_count) * 100).div_ceil(batch.len()) as u64;
         let mut results = results.into_iter();
         for request in checks.requests {
             drop(request.queue_space);

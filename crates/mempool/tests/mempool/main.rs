@@ -7,6 +7,7 @@ mod finalization;
 mod fixture;
 mod idempotency;
 mod overload;
+mod passkeys;
 mod scheduling;
 mod selection;
 mod slow_draws;
