@@ -313,6 +313,10 @@ pub struct Lease {
 }
 
 impl Lease {
+    pub fn get_amount(&self) -> usize {
+        self.amount
+    }
+
     pub fn add_amount(&mut self, amount: usize) {
         self.amount += amount;
         self.connection

@@ -2,9 +2,8 @@
 //! `docs/reference/websocket.md` describes the protocol.
 
 mod authenticator;
-mod buffered_io;
 mod channel;
-mod frame_meter;
+mod frame_decoder;
 mod input_pacer;
 mod replies;
 mod requests;

@@ -106,7 +106,7 @@ impl RowSubscriptions {
                             let mut text = start_message(subscription, update.text.len(), &update);
                             text.extend_from_slice(&{ update }.text);
                             text.push(b'}');
-                            channel.queue_text(text, true)?;
+                            channel.queue_text(&text, true);
                         }
                     }
                     entry.report_time = Instant::now();
@@ -120,7 +120,7 @@ impl RowSubscriptions {
                     channel.queue_message(&ServerMessage::RowsPaused {
                         subscription,
                         error,
-                    })?;
+                    });
                 }
                 Ok(None) => (index, byte_count) = (index + 1, 0),
                 Err(error) => {
@@ -129,7 +129,7 @@ impl RowSubscriptions {
                     channel.queue_message(&ServerMessage::Unsubscribed {
                         subscription,
                         error,
-                    })?;
+                    });
                 }
             }
         }
@@ -155,10 +155,10 @@ async fn send_chunks(
     update: Update,
 ) -> SessionResult {
     let mut lease = caller.connection.acquire_lease(Resource::Bytes, 0);
-    channel.queue_text(start_message(subscription, 0, &update), false)?;
+    channel.queue_text(&start_message(subscription, 0, &update), false);
     for chunk in update.text.chunks(CHUNK_BYTES) {
         caller.context.wait_for_bulk_turn().await;
-        channel.queue_text(chunk.to_vec(), false)?;
+        channel.queue_text(chunk, false);
         loop {
             lease.raise_amount(update.count_shared_bytes());
             if let Ok(result) = timeout(LEASE_INTERVAL, channel.flush_output()).await {
@@ -166,5 +166,6 @@ async fn send_chunks(
             }
         }
     }
-    channel.queue_text(b"}".to_vec(), true)
+    channel.queue_text(b"}", true);
+    Ok(())
 }

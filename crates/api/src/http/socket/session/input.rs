@@ -1,0 +1,187 @@
+//! What a session does with the client's messages.
+
+use futures::FutureExt;
+use meterchain_models::{ClientMessage, ServerMessage, TransactionStatus};
+use meterchain_types::{Refusal, SignedTransaction, decode};
+use serde::Deserialize;
+use tokio_tungstenite::tungstenite::Message;
+
+use super::Session;
+use crate::config::MAX_BATCH_SIZE;
+use crate::error::ApiError;
+use crate::feeds::submission::{
+    MinHeights, admit_transactions, check_submissions_allowed, may_be_decided, record_refusal,
+};
+use crate::feeds::transaction_tracker::{RESULT_BYTES, create_refused_result};
+use crate::http::request_body::parse_json_object;
+use crate::http::socket::channel::SessionResult;
+use crate::limits::Resource;
+
+/// The socket is not read beyond this many bytes before the session answers.
+const MAX_BATCH_BYTES: usize = 64 << 10;
+
+impl Session {
+    /// Handles `message` and those that have arrived with it. Their transactions are one batch.
+    pub(super) fn handle_messages(&mut self, message: Message) -> SessionResult {
+        let (mut next_message, mut transactions) = (Some(message), Vec::new());
+        let (mut byte_count, mut message_count, mut outcome) = (0, 0, Ok(()));
+        let mut uncharged_count = 0;
+        while let Some(message) = next_message.take() {
+            (byte_count, message_count) = (byte_count + message.len(), message_count + 1);
+            match message {
+                Message::Binary(bytes) => match decode(&bytes) {
+                    Ok(transaction) => transactions.push(transaction),
+                    Err(error) => {
+                        let reason = error.to_string();
+                        let refusal = Refusal::Malformed { reason };
+                        let result = record_refusal(&self.caller.context, None, refusal);
+                        self.channel.queue_message(&ServerMessage::Result(result));
+                    }
+                },
+                Message::Text(text) => {
+                    uncharged_count += usize::from(!self.handle_text(text.as_bytes())?)
+                }
+                // The channel answers pings.
+                _ => {}
+            }
+            if byte_count < MAX_BATCH_BYTES
+                && message_count < MAX_BATCH_SIZE
+                && self.accepts_input()
+            {
+                match self.channel.receive_message().now_or_never().transpose() {
+                    Ok(message) => next_message = message,
+                    Err(end) => outcome = Err(end),
+                }
+            }
+        }
+        self.caller
+            .charge_requests(message_count - transactions.len() - uncharged_count)?;
+        (self.submit_transactions(transactions, byte_count)).and(outcome)
+    }
+
+    fn submit_transactions(
+        &mut self,
+        transactions: Vec<SignedTransaction>,
+        byte_count: usize,
+    ) -> SessionResult {
+        if transactions.is_empty() {
+            return Ok(());
+        }
+        let charge = self.caller.charge_requests(transactions.len());
+        let allows_lookups = charge.is_ok();
+        if let Err(error) = charge.and_then(|()| check_submissions_allowed(&self.caller)) {
+            let head = self.caller.context.source.get_head();
+            for id in transactions.iter().map(SignedTransaction::id) {
+                let mut result = create_refused_result(Some(id), error.clone());
+                if may_be_decided(&self.caller.context, &head.chain_state, &id) {
+                    if allows_lookups {
+                        self.tracker.watch_transaction(id, false);
+                        continue;
+                    }
+                    result.status = TransactionStatus::Unknown;
+                }
+                self.channel.queue_message(&ServerMessage::Result(result));
+            }
+            return Ok(());
+        }
+        let system_call_height = self.caller.context.delivery.get_system_call_height();
+        let min_heights = MinHeights {
+            admission: (self.required_height).max(self.sent_height.min(system_call_height)),
+            refusal: self.required_height.max(self.sent_height),
+        };
+        let (caller, amount) = (self.caller.clone(), transactions.len() * RESULT_BYTES);
+        let lease = (caller.connection).acquire_lease(Resource::Bytes, byte_count + amount);
+        for transaction in &transactions {
+            self.tracker.watch_transaction(transaction.id(), true);
+        }
+        // Only a refusal wakes the session, whose memory has left the processor's cache by then.
+        let inbox = self.tracker.inbox.clone();
+        tokio::spawn(async move {
+            let connection = &caller.connection;
+            let results = tokio::select! {
+                // A transaction that arrived together with the close is still handed to admission.
+                biased;
+                results = admit_transactions(&caller, transactions, min_heights) => results,
+                () = connection.wait_until(|| connection.is_closing()) => return,
+            };
+            drop(lease);
+            for result in
+                (results.into_iter()).filter(|result| result.status == TransactionStatus::Refused)
+            {
+                let lease = connection.acquire_lease(Resource::Bytes, RESULT_BYTES);
+                inbox.refusals.lock().push((result, lease));
+                inbox.signal.notify_one();
+            }
+        });
+        Ok(())
+    }
+
+    /// Returns whether the message remains to be charged.
+    pub(super) fn handle_text(&mut self, text: &[u8]) -> SessionResult<bool> {
+        let outcome = match parse_json_object(text, "message") {
+            Ok(ClientMessage::Authenticate {
+                account,
+                authorization,
+            }) => {
+                let is_repeated = self.authenticator.has_credential();
+                let (replies, min_height) =
+                    (&self.replies, self.required_height.max(self.sent_height));
+                (self.authenticator).start_authentication(
+                    &self.caller,
+                    replies,
+                    account,
+                    &authorization,
+                    min_height,
+                )?;
+                return Ok(is_repeated);
+            }
+            Ok(ClientMessage::Request(request)) => {
+                self.requests.start_request(&self.replies, request)?;
+                return Ok(false);
+            }
+            Ok(ClientMessage::Watch { ids }) => {
+                if ids.len() > MAX_BATCH_SIZE {
+                    return Err(ApiError::batch_too_large(ids.len()).into());
+                }
+                self.caller.charge_requests(ids.len().saturating_sub(1))?;
+                (ids.into_iter()).for_each(|id| self.tracker.watch_transaction(id, false));
+                Ok(())
+            }
+            Ok(ClientMessage::Subscribe(request)) => self.add_subscription(*request),
+            Ok(ClientMessage::SubscribeRows(request)) => self.add_row_subscription(*request),
+            Ok(ClientMessage::Unsubscribe { subscription }) => {
+                if !self.has_subscription(subscription) {
+                    return Ok(true);
+                }
+                (self.subscriptions).retain(|entry| entry.number != subscription);
+                self.rows.remove_subscription(subscription);
+                self.queue_unsubscribed(subscription, None);
+                Ok(())
+            }
+            Ok(ClientMessage::GetStatus {}) => self.queue_status(),
+            Ok(ClientMessage::SetMinHeight { height }) => {
+                self.required_height = self.required_height.max(height);
+                Ok(())
+            }
+            // An invalid filter ends only its own subscription.
+            Err(error) => match serde_json::from_slice(text) {
+                Ok(MessageSummary::Subscribe { subscription })
+                    if !self.has_subscription(subscription) =>
+                {
+                    self.queue_unsubscribed(subscription, Some(error));
+                    Ok(())
+                }
+                _ => Err(error.into()),
+            },
+        };
+        outcome.map(|()| true)
+    }
+}
+
+/// What can be read from a message that has an invalid field.
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum MessageSummary {
+    #[serde(alias = "subscribe_rows")]
+    Subscribe { subscription: u32 },
+}
