@@ -313,3 +313,78 @@ tests:
           - exp_labels: { severity: warning, job: meterchain, instance: faulty }
             exp_annotations:
               summary: A call after a draw failed, so a prize may be unpaid. `meterchain tx list-owed` lists what is owed.
+  - interval: 30s
+    input_series:
+      - series: meterchain_api_sockets{job="meterchain",instance="healthy"}
+        values: 700x16 900x4
+      - series: meterchain_api_socket_limit{job="meterchain",instance="healthy"}
+        values: 1000x20
+      - series: meterchain_api_sockets{job="meterchain",instance="faulty"}
+        values: 900x20
+      - series: meterchain_api_socket_limit{job="meterchain",instance="faulty"}
+        values: 1000x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainSocketsNearLimit
+        exp_alerts:
+          - exp_labels: { severity: warning, job: meterchain, instance: faulty }
+            exp_annotations:
+              summary: The node has little room for the players of one that fails. Add a gateway.
+  - interval: 30s
+    input_series:
+      - series: meterchain_api_refused_sockets_total{job="meterchain",instance="healthy"}
+        values: 0 5x19
+      - series: meterchain_api_refused_sockets_total{job="meterchain",instance="faulty"}
+        values: 0x15 5x5
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainSocketsRefused
+        exp_alerts:
+          - exp_labels: { severity: warning, job: meterchain, instance: faulty }
+            exp_annotations:
+              summary: The node refuses WebSockets at its limit. Add a gateway, or raise the open-file limit.
+  - interval: 30s
+    input_series:
+      - series: meterchain_api_stale{job="meterchain",instance="follower"}
+        values: 1x20
+      - series: meterchain_api_stale{job="meterchain",instance="healthy"}
+        values: 0x19 1
+      - series: meterchain_gateway_final_height{job="meterchain",instance="healthy"}
+        values: 0+60x20
+      - series: meterchain_api_stale{job="meterchain",instance="faulty"}
+        values: 1x20
+      - series: meterchain_gateway_final_height{job="meterchain",instance="faulty"}
+        values: 0x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainGatewayStale
+        exp_alerts:
+          - exp_labels: { severity: critical, job: meterchain, instance: faulty }
+            exp_annotations:
+              summary: The gateway has no recent block and serves no sockets. Its /v1/status gives each follower's reason.
+  - interval: 30s
+    input_series:
+      - series: meterchain_gateway_usable_followers{job="meterchain",instance="healthy"}
+        values: 2x16 1x4
+      - series: meterchain_gateway_usable_followers{job="meterchain",instance="faulty"}
+        values: 1x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainGatewayWithoutSpareFollower
+        exp_alerts:
+          - exp_labels: { severity: warning, job: meterchain, instance: faulty }
+            exp_annotations:
+              summary: The gateway cannot lose another follower.
+  - interval: 30s
+    input_series:
+      - series: meterchain_gateway_invalid_messages_total{job="meterchain",instance="healthy",follower="f1"}
+        values: 0x20
+      - series: meterchain_gateway_invalid_messages_total{job="meterchain",instance="faulty",follower="f1"}
+        values: _x15 1x5
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainGatewayInvalidMessage
+        exp_alerts:
+          - exp_labels: { severity: critical, job: meterchain, instance: faulty, follower: f1 }
+            exp_annotations:
+              summary: Follower f1 sent the gateway data that failed verification.

@@ -122,3 +122,31 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Less than 512 MiB are free. The node stops when a write fails.
+      - alert: MeterchainSocketsNearLimit
+        expr: meterchain_api_sockets > 0.8 * meterchain_api_socket_limit
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The node has little room for the players of one that fails. Add a gateway.
+      - alert: MeterchainSocketsRefused
+        expr: increase(meterchain_api_refused_sockets_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The node refuses WebSockets at its limit. Add a gateway, or raise the open-file limit.
+      - alert: MeterchainGatewayStale
+        expr: meterchain_api_stale == 1 and meterchain_gateway_final_height
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The gateway has no recent block and serves no sockets. Its /v1/status gives each follower's reason.
+      - alert: MeterchainGatewayWithoutSpareFollower
+        expr: meterchain_gateway_usable_followers < 2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The gateway cannot lose another follower.
+      - alert: MeterchainGatewayInvalidMessage
+        expr: meterchain_gateway_invalid_messages_total > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Follower {{ $labels.follower }} sent the gateway data that failed verification.

@@ -21,7 +21,7 @@ pub fn read_metrics(devnet: &TestDevnet, node_name: &str) -> String {
 
 #[test]
 fn metrics_match_the_receipts_and_pass_promtool() {
-    let devnet = TestDevnet::start("--producers 1 --accounts 10");
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --gateways 1 --accounts 10");
     let request = create_request("player0", "roll", json!({}));
     let mut signed = devnet.sign_requests(&[request.clone(), request]);
     signed.push(json!({ "transaction": "AAAA" }));
@@ -47,15 +47,23 @@ fn metrics_match_the_receipts_and_pass_promtool() {
         });
     }
 
-    let metrics = read_metrics(&devnet, "p0");
+    let [metrics, gateway_metrics] = ["p0", "g0"].map(|name| read_metrics(&devnet, name));
     let queries = concat!(
         include_str!("../../../../monitoring/alerts.yml"),
         include_str!("../../../../monitoring/dashboard.json")
     );
     for name in queries.split(|character: char| !character.is_ascii_lowercase() && character != '_')
     {
-        // An equivocation series exists only once a producer has equivocated.
-        if name.starts_with("meterchain_") && name != "meterchain_equivocations_total" {
+        // These series exist only after the first fault.
+        let fault_counters = [
+            "meterchain_equivocations_total",
+            "meterchain_gateway_invalid_messages_total",
+        ];
+        if name.starts_with("meterchain_") && !fault_counters.contains(&name) {
+            let metrics = match name.starts_with("meterchain_gateway_") {
+                true => &gateway_metrics,
+                false => &metrics,
+            };
             assert!(
                 metrics
                     .lines()
@@ -65,13 +73,15 @@ fn metrics_match_the_receipts_and_pass_promtool() {
         }
     }
 
-    devnet.write_file("metrics.txt", metrics);
-    let output = Command::new("promtool")
-        .args(["check", "metrics"])
-        .stdin(File::open(devnet.get_path("metrics.txt")).unwrap())
-        .output()
-        .expect("scripts/test installs promtool");
-    assert!(output.status.success(), "{output:?}");
+    for metrics in [metrics, gateway_metrics] {
+        devnet.write_file("metrics.txt", metrics);
+        let output = Command::new("promtool")
+            .args(["check", "metrics"])
+            .stdin(File::open(devnet.get_path("metrics.txt")).unwrap())
+            .output()
+            .expect("scripts/test installs promtool");
+        assert!(output.status.success(), "{output:?}");
+    }
 }
 
 #[test]

@@ -31,6 +31,7 @@ type Socket = WebSocketStream<reqwest::Upgraded>;
 enum ProxyKind {
     Nginx,
     Haproxy,
+    GatewayHaproxy,
     SignUp,
 }
 
@@ -109,13 +110,17 @@ impl Proxy {
                 command.args(["-p", &directory, "-c", "nginx.conf"]);
                 command
             }
-            ProxyKind::Haproxy => {
+            ProxyKind::Haproxy | ProxyKind::GatewayHaproxy => {
+                let (text, max_connections) = match kind {
+                    ProxyKind::Haproxy => (include_str!("../../../../proxy/haproxy.cfg"), "maxconn 131072"),
+                    _ => (include_str!("../../../../proxy/haproxy-gateways.cfg"), "maxconn 262144"),
+                };
                 let replacements = [
                     ("user haproxy", "nbthread 2"),
-                    ("maxconn 131072", "maxconn 256"),
+                    (max_connections, "maxconn 256"),
                     ("bind :443", &format!("bind {address}")),
                 ];
-                let text = adapt_addresses(include_str!("../../../../proxy/haproxy.cfg"));
+                let text = adapt_addresses(text);
                 workspace.write_file("haproxy.cfg", replace_texts(&text, &replacements));
                 let mut command = create_packaged_command("haproxy");
                 command.arg("-f").arg(workspace.get_path("haproxy.cfg"));
@@ -284,6 +289,36 @@ fn every_proxy_avoids_stale_draining_and_dead_followers() {
             true
         );
     }
+}
+
+#[test]
+fn gateway_proxy_prefers_any_fresh_gateway_and_then_a_follower() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --gateways 2 --accounts 10");
+    let urls = ["g0", "g1", "f0"].map(|name| devnet.get_url(name));
+    wait_until("all nodes are ready", || {
+        urls.iter().all(|url| is_ready(url))
+    });
+    let proxy = Proxy::start(ProxyKind::GatewayHaproxy, &devnet, &urls);
+    let is_gateway = || {
+        let (status, _, body) =
+            proxy.send_request(proxy.client.get(format!("{}/v1/status", proxy.url)));
+        (status == 200).then(|| body["followers"].is_array())
+    };
+    proxy.check_players_are_served(&devnet);
+    devnet.run_verb("kill g0");
+    proxy.check_players_are_served(&devnet);
+    assert_eq!([is_gateway(), is_gateway()], [Some(true); 2]);
+
+    devnet.run_verb("kill g1");
+    wait_until("the follower answers", || is_gateway() == Some(false));
+    proxy.check_players_are_served(&devnet);
+    devnet.run_verb("start g0");
+    wait_until("the gateway answers", || is_gateway() == Some(true));
+
+    devnet.run_verb("kill p0");
+    wait_until("reads are stale", || {
+        proxy.read_account() == (200, Some(true))
+    });
 }
 
 /// Starts a server that is ready, and closes the connection of each submission without an answer.
