@@ -22,6 +22,8 @@ use crate::rows::RowHub;
 use crate::services::Services;
 use crate::upstream::{GatewayServices, RemoteHead};
 
+const NODE_DESCRIPTOR_COUNT: u64 = 4_096;
+const GATEWAY_DESCRIPTOR_COUNT: u64 = 512;
 const READ_QUEUE_LENGTH: usize = 4_096;
 const ARCHIVE_THREAD_COUNT: usize = 4;
 const ARCHIVE_QUEUE_LENGTH: usize = 64;
@@ -72,6 +74,8 @@ struct CommonServices {
     origin: BlockOrigin,
     lineage: Lineage,
     max_pending_count: usize,
+    /// The most file descriptors that are kept from clients, for storage and peers.
+    reserved_descriptor_count: u64,
     read_boot_time: Arc<dyn Fn() -> Duration + Send + Sync>,
     render_metrics: Arc<dyn Fn() -> String + Send + Sync>,
     record_refusal: Arc<dyn Fn(&str) + Send + Sync>,
@@ -82,6 +86,7 @@ impl Context {
     pub fn for_node(config: ApiConfig, services: Services, chain_state: ChainState) -> Self {
         let common = CommonServices {
             chain_id: services.chain.id(),
+            reserved_descriptor_count: NODE_DESCRIPTOR_COUNT,
             origin: BlockOrigin::History(services.history.clone()),
             lineage: services.history.get_lineage(),
             max_pending_count: services.mempool.get_max_transaction_count(),
@@ -99,6 +104,7 @@ impl Context {
     pub fn for_gateway(config: ApiConfig, services: GatewayServices, head: RemoteHead) -> Self {
         let common = CommonServices {
             chain_id: services.chain_id,
+            reserved_descriptor_count: GATEWAY_DESCRIPTOR_COUNT,
             origin: BlockOrigin::Followers(services.upstream.clone()),
             lineage: services.lineage.clone(),
             max_pending_count: MempoolConfig::default().max_transactions,
@@ -143,7 +149,11 @@ impl Context {
                 config.get_simulation_thread_count(),
                 SIMULATION_QUEUE_LENGTH,
             ),
-            connections: Arc::new(ConnectionTable::new(&config, common.max_pending_count)),
+            connections: Arc::new(ConnectionTable::new(
+                &config,
+                common.max_pending_count,
+                common.reserved_descriptor_count,
+            )),
             rates: ClientRateLimiter::new(config.max_rate_per_client),
             refusal_budget: RefusalBudget::new(config.max_refusal_rate, Instant::now()),
             config,

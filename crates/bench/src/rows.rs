@@ -30,7 +30,7 @@ impl FromStr for RowTemplate {
     fn from_str(text: &str) -> anyhow::Result<Self> {
         let (contract, (table, key)) = (text.split_once('/'))
             .and_then(|(contract, rest)| Some((contract, rest.split_once('/')?)))
-            .context("expected CONTRACT/TABLE/KEY, such as arcade/players/{account}")?;
+            .context("expected CONTRACT/TABLE/KEY, such as arcade/balances/{account}")?;
         Ok(Self {
             contract: contract.parse()?,
             table: table.to_owned(),

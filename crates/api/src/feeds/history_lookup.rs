@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::feeds::remote_lookup::look_up_remotely;
 use crate::feeds::transaction_tracker::{Decision, create_final_decision, create_result};
-use crate::limits::{Flow, Lease, Resource};
+use crate::limits::{Lease, Resource};
 use crate::queries::head_state::HeadState;
 use crate::queries::receipts::ReceiptDecoder;
 
@@ -92,7 +92,10 @@ impl LookupQueue {
                 if let Some(upstream) = caller.context.source.get_upstream() {
                     return Ok(look_up_remotely(&caller, &**upstream, ids, detail).await);
                 }
-                let flow = Flow::new(caller.client, "lookup", caller.connection.id);
+                let flow =
+                    caller
+                        .connection
+                        .create_flow(caller.client, "lookup", caller.connection.id);
                 let context = caller.context.clone();
                 let search = move || search_ids(&caller, ids, detail, reads_archive);
                 context

@@ -28,8 +28,6 @@ use super::{Connection, Peer, Resource};
 use crate::config::ApiConfig;
 use crate::error::{ApiError, ApiResult};
 
-/// The most file descriptors that are kept from clients for storage and peers.
-const RESERVED_DESCRIPTOR_COUNT: u64 = 4_096;
 /// WebSockets leave this fraction of the connections to HTTP requests and handshakes.
 const HTTP_DIVISOR: usize = 16;
 /// An eviction frees this fraction of the limit in addition, because it scans all connections.
@@ -68,10 +66,14 @@ pub struct ConnectionTable {
 }
 
 impl ConnectionTable {
-    pub fn new(config: &ApiConfig, max_pending_count: usize) -> Self {
+    pub fn new(
+        config: &ApiConfig,
+        max_pending_count: usize,
+        reserved_descriptor_count: u64,
+    ) -> Self {
         let descriptor_limit = getrlimit(rustix::process::Resource::Nofile).current;
         let descriptor_count = descriptor_limit.map_or(u64::MAX, |limit| {
-            limit - (limit / 2).min(RESERVED_DESCRIPTOR_COUNT)
+            limit - (limit / 2).min(reserved_descriptor_count)
         });
         if descriptor_count < config.max_connections.into() {
             tracing::info!(
@@ -408,7 +410,7 @@ mod tests {
             max_connections: 5,
             ..ApiConfig::default()
         };
-        Arc::new(ConnectionTable::new(&config, 1))
+        Arc::new(ConnectionTable::new(&config, 1, 0))
     }
 
     fn list_closing<const N: usize>(connections: &[Arc<Connection>; N]) -> [bool; N] {
