@@ -46,6 +46,7 @@ class Kind(StrEnum):
     CALL = "call"
     OWED_CALLS = "owed_calls"
     FEED = "feed"
+    ROWS = "rows"
 
 
 class TransportError(StrEnum):
@@ -62,11 +63,11 @@ class Exchange:
 
     `request` is a base64 transaction for SUBMIT, an id for LOOKUP and CALL, the first and last
     height for STREAM, a player and a sponsor for SPONSORED_ACCOUNT, `{filter, from_height}` for
-    FEED, and otherwise an account name. `min_height` is the request's `Meterchain-Min-Height`, and
-    `height`, `age_ms` and `is_stale` are response headers.
+    FEED, the query and position for ROWS, and otherwise an account name. `min_height` is the
+    request's `Meterchain-Min-Height`, and `height`, `age_ms` and `is_stale` are response headers.
 
     A WebSocket's result is recorded like the HTTP response, with status 200 but without headers.
-    The response of a FEED is the list of one connection's messages.
+    The response of a FEED or of ROWS is the list of one connection's messages.
     """
 
     node: str

@@ -11,6 +11,7 @@ from audit.checker.reads import check_reads
 from audit.checker.recovery import check_abandoned_branch
 from audit.checker.report import Promise, Report
 from audit.checker.responses import get_head_height
+from audit.checker.row_feeds import RowFeedChecker
 from audit.checker.selections import SelectionChecker
 from audit.checker.staleness import check_staleness
 from audit.checker.timeline import (
@@ -39,6 +40,7 @@ def check_record(
     bounds = HeightBounds(timelines, model.epochs)
     transaction_checker = TransactionChecker(model, record.exchanges, bounds)
     selection_checker = SelectionChecker(model, record.exchanges, abandoned_blocks is not None)
+    row_checker = RowFeedChecker(model, record.exchanges)
     reads_by_height = defaultdict(list)
     for exchange in record.exchanges:
         if (height := get_head_height(exchange)) is not None:
@@ -48,6 +50,7 @@ def check_record(
         model.apply_block(block)
         transaction_checker.check_receipts(block)
         selection_checker.apply_block(block)
+        row_checker.apply_block(block.header.height)
         reads = reads_by_height.pop(block.header.height, [])
         check_reads(model, reads)
         selection_checker.check_histories(reads)
@@ -61,6 +64,7 @@ def check_record(
     report.require(Promise.DURABILITY, has_dump_height, "the final chain lacks the dump's height")
     transaction_checker.check_statuses()
     selection_checker.check_feeds()
+    row_checker.check_connections()
     check_abandoned_branch(model, abandoned_blocks or (), record.exchanges)
     check_freshness(report, bounds)
     check_staleness(report, record.exchanges)

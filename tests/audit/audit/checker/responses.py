@@ -36,7 +36,7 @@ def get_head_height(exchange: Exchange) -> int | None:
         return int(exchange.response["final_height"])
     if exchange.kind == Kind.CALL:
         return exchange.height
-    if exchange.kind not in (Kind.SUBMIT, Kind.LOOKUP, Kind.STREAM, Kind.FEED):
+    if exchange.kind not in (Kind.SUBMIT, Kind.LOOKUP, Kind.STREAM, Kind.FEED, Kind.ROWS):
         return int(exchange.response["height"])
     refusal = get_allowance_refusal(exchange)
     return int(refusal["details"]["height"]) if refusal else None

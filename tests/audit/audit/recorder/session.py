@@ -25,6 +25,7 @@ from audit.recorder.mutable_accounts import MutableAccounts
 from audit.recorder.passkey_probes import PasskeyAccounts, PasskeyProbes
 from audit.recorder.prize_game import PrizeGame
 from audit.recorder.probes import LONG_LIFETIME_SLOTS, SHORT_LIFETIME_SLOTS, Probes
+from audit.recorder.row_watchers import ROW_QUERIES, RowWatcher
 from audit.recorder.sockets import SocketProbes, Subscriber, list_feed_filters
 
 MAX_THREAD_COUNT = 4096
@@ -118,6 +119,15 @@ def record_session(options: RecordingOptions, inject_faults: Callable[[], object
                 subscriber.follow_feed, Random(f"{options.seed}/f{index}"), stop_polling
             )
             for index, subscriber in enumerate(subscribers)
+        ]
+        pollers += [
+            executor.submit(
+                RowWatcher(probes, query).follow_rows,
+                Random(f"{options.seed}/r{index}"),
+                stop_polling,
+            )
+            # Two watchers of one query sometimes share a node's feed.
+            for index, query in enumerate(2 * ROW_QUERIES)
         ]
         require_progress(nodes)
         logger.info("recording")
