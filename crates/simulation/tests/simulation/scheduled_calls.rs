@@ -5,12 +5,14 @@ use rayon::prelude::*;
 
 use crate::{assert_reached, run_checked};
 
-/// Each block has about four times its mandatory share due, beside transactions and settlements.
+/// Each block has about four times its mandatory share due, which takes several steps, beside
+/// transactions and settlements.
 #[test]
 fn honest_leaders_run_every_call_in_the_first_block_of_its_slot() {
     let report = run_checked(&Scenario {
         has_timers: true,
         tickets: Some(TicketLoad::Observed),
+        transaction_time_us: 300,
         ..Scenario::new(1, 4, 15_000)
     });
     assert_reached(&report, "timers.calls", 2_000);
