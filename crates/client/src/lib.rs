@@ -9,6 +9,7 @@ mod keys;
 mod models;
 mod node_client;
 mod node_url;
+mod scheduled_calls;
 mod socket;
 mod submission;
 
@@ -16,7 +17,7 @@ pub use backoff::Backoff;
 pub use client::{ATTEMPTS_PER_URL, Client, DEFAULT_LIFETIME_SLOTS};
 pub use consistency::select_transaction_incarnation;
 pub use error::ClientError;
-pub use meterchain_models::{CallInfo, CallReceipt, OwedCall};
+pub use meterchain_models::{CallInfo, CallReceipt, OwedCall, ScheduledCall, ScheduledCallPage};
 pub use models::{
     AccountInfo, AccountTotals, ActionTotal, ApiError, ChainInfo, ContractInfo, CpuUsage,
     Deployment, HeaderPage, HeaderSummary, NodeStatus, ReceiptSummary, RoleInfo, Simulation,

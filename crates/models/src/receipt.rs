@@ -88,6 +88,11 @@ pub struct Receipt {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = schema::Name, required = false)]
     pub sponsor: Option<Name>,
+    /// Present if the contract scheduled this call: its key. The sender is then `system`, and the
+    /// sponsor is the contract.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = String, required = false, pattern = "^[0-9]+$")]
+    pub scheduled_key: Option<String>,
     /// The incarnation that the transaction names, in format 3.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]

@@ -994,6 +994,11 @@ export interface components {
       return_value: unknown;
       /** @description The bytes of a return value that does not match the ABI. */
       return_value_hex?: components["schemas"]["Hex"];
+      /**
+       * @description Present if the contract scheduled this call: its key. The sender is then `system`, and the
+       *     sponsor is the contract.
+       */
+      scheduled_key?: string;
       /** @description The account that sent it. */
       sender: components["schemas"]["Name"];
       /**
@@ -1112,6 +1117,55 @@ export interface components {
        * @description The subscription's number.
        */
       subscription: number;
+    };
+    /** @description A scheduled call that has not taken effect yet. */
+    ScheduledCall: {
+      /** @description The action to run. */
+      action: components["schemas"]["Name"];
+      /** @description The arguments under the active ABI. Null if `args_hex` is present. */
+      args: unknown;
+      /** @description The bytes of arguments that do not match the ABI. */
+      args_hex?: components["schemas"]["Hex"];
+      /** @description The first slot whose block can run it. */
+      due_slot: components["schemas"]["Decimal"];
+      failure: components["schemas"]["ScheduledCallFailure"] | null;
+      /** @description The number under which the contract scheduled that action. */
+      key: components["schemas"]["Decimal"];
+    };
+    /** @description The latest failed attempt of a scheduled call, which the chain will repeat. */
+    ScheduledCallFailure: {
+      /**
+       * Format: int32
+       * @description The number of attempts so far.
+       */
+      attempt_count: number;
+      /** @description Why it failed. */
+      error_code: string;
+      /** @description Present for `aborted` and `cpu_exceeded`. */
+      error_details?: components["schemas"]["ErrorDetails"];
+      /** @description The id of the attempt's receipt. */
+      transaction_id: components["schemas"]["Hash"];
+    };
+    /** @description One contract's scheduled calls, in the order in which they run. */
+    ScheduledCallPage: {
+      /** @description The calls. */
+      calls: components["schemas"]["ScheduledCall"][];
+      /**
+       * Format: uint64
+       * @description The height of the state that was read.
+       */
+      height: number;
+      next_cursor: components["schemas"]["Hex"] | null;
+      /**
+       * Format: uint64
+       * @description The slot of that block.
+       */
+      slot: number;
+      /**
+       * @description Why the contract's calls do not run when they are due: `contract_paused`, `account_banned` or
+       *     `allowance_exceeded`. Null if they do.
+       */
+      wait_reason: string | null;
     };
     /** @description `contract` for all of its actions, or `contract:action`. */
     ScopeEntry: string;

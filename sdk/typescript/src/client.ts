@@ -39,11 +39,14 @@ import type {
   OwedCallPage,
   Proof,
   Receipt,
+  ScheduledCall,
+  ScheduledCallPage,
   SignedTransaction,
   Simulation,
   TopicHistory,
   TransactionResult,
 } from "./models.js";
+import { requestScheduledCalls } from "./scheduled-calls.js";
 import type { QueryParameters } from "./node-url.js";
 import type { Intent } from "./outbox/call-records.js";
 import { type CallContext, Outbox } from "./outbox/outbox.js";
@@ -288,6 +291,19 @@ export class Client {
       { contract: "system", action: "retry_call", args: { id, proof }, encodedArgs },
       options,
     );
+  }
+
+  /** Returns a page of the calls that `contract` has scheduled, in the order in which they run. */
+  listScheduledCalls(
+    contract: string,
+    { cursor, limit }: { cursor?: string; limit?: number } = {},
+  ): Promise<ScheduledCallPage> {
+    return requestScheduledCalls(this.#transport, contract, { cursor, limit });
+  }
+
+  /** Returns the call of `action` under `key`, or undefined if it has succeeded, was cancelled or never existed. */
+  async findScheduledCall(contract: string, action: string, key: bigint): Promise<ScheduledCall | undefined> {
+    return (await requestScheduledCalls(this.#transport, contract, { action, key: String(key) })).calls[0];
   }
 
   async getContractInfo(name: string): Promise<ContractInfo> {

@@ -80,6 +80,10 @@ export type FailedCall = Schemas["FailedCall"];
 export type OwedCall = Schemas["OwedCall"];
 export type OwedCallPage = Schemas["OwedCallPage"];
 
+/** A call that a contract has scheduled, and that has not taken effect yet. */
+export type ScheduledCall = Schemas["ScheduledCall"];
+export type ScheduledCallPage = Schemas["ScheduledCallPage"];
+
 export type AccountTotals = Schemas["AccountTotals"];
 
 export type ActionTotal = Schemas["ActionTotal"];

@@ -27,6 +27,7 @@ import {
 } from "./components.js";
 import { parseKeyPrefix } from "./key-prefix.js";
 import { updateParameters, useRoute } from "./route.js";
+import { ScheduledCalls } from "./scheduled-calls.js";
 
 const ROW_COLUMNS: Column<Row<Abi, string>>[] = [
   { title: "Key", renderCell: (row) => <JsonValue value={row.key} /> },
@@ -50,6 +51,7 @@ export function ContractPage({ id, chain }: { id: string; chain: ChainInfo }) {
             </p>
           )}
           <OwedCalls debtor={info.name} />
+          <ScheduledCalls contract={info.name} slotDurationUs={chain.parameters.slot_duration_us} />
           <Panel title="Deployment">
             <Details
               values={{

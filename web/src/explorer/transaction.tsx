@@ -135,6 +135,7 @@ function BillingPanel({ receipt }: { receipt: Receipt }) {
                 {describeBill(receipt, ceilingUs, protocol_version)}
                 {sponsor &&
                   receipt.charged_us > 0 &&
+                  receipt.scheduled_key === undefined &&
                   " The sponsor paid it, and the sender's own allowance is unchanged."}
               </p>
             </>
@@ -158,7 +159,12 @@ function ReceiptDetails({ receipt, slotDurationUs }: { receipt: Receipt; slotDur
             Outcome: <OutcomeBadge receipt={receipt} />,
             "Final in block": <Link to="blocks" id={receipt.height} />,
             "Block time": formatTime(receipt.slot * slotDurationUs),
-            Sender: <Link to="accounts" id={receipt.sender} />,
+            Sender:
+              receipt.scheduled_key === undefined ? (
+                <Link to="accounts" id={receipt.sender} />
+              ) : (
+                `Scheduled by the contract under key ${receipt.scheduled_key}`
+              ),
             ...(!leading_calls && {
               Contract:
                 receipt.contract === "system" ? "system" : <Link to="contracts" id={receipt.contract} />,

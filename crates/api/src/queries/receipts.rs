@@ -172,6 +172,7 @@ impl<'a> ReceiptDecoder<'a> {
             max_cpu_us: transaction.max_cpu_us,
             fuel: receipt.fuel,
             sponsor: transaction.options.sponsor,
+            scheduled_key: (transaction.is_scheduled()).then(|| transaction.salt.to_string()),
             incarnation: transaction.options.incarnation,
             resource_us: receipt.resource_us,
             cold_key_count: receipt.cold_key_count,
@@ -258,9 +259,7 @@ impl<'a> ReceiptDecoder<'a> {
         error_code: Option<ErrorCode>,
         slot: u64,
     ) -> models::CallSummary {
-        let abi = self.find_abi(call.contract, slot);
-        let (args, args_hex) =
-            self.decode_bytes(abi.as_deref(), call.action, &call.args, Abi::write_args);
+        let (args, args_hex) = self.decode_args(call.contract, call.action, &call.args, slot);
         models::CallSummary {
             id,
             contract: call.contract,
@@ -270,6 +269,18 @@ impl<'a> ReceiptDecoder<'a> {
             error_code: error_code.map(|code| code.as_str().into()),
             error_details: error_code.and_then(|code| self.describe_error(code, slot)),
         }
+    }
+
+    /// Returns the arguments under the ABI at `slot`, or in hex if they do not match it.
+    pub fn decode_args(
+        &mut self,
+        contract: Name,
+        action: Name,
+        args: &[u8],
+        slot: u64,
+    ) -> (Option<JsonText>, Option<String>) {
+        let abi = self.find_abi(contract, slot);
+        self.decode_bytes(abi.as_deref(), action, args, Abi::write_args)
     }
 
     fn decode_events(&mut self, events: &[Event], slot: u64) -> Vec<models::Event> {
@@ -293,7 +304,7 @@ impl<'a> ReceiptDecoder<'a> {
         events.iter().map(decode_event).collect()
     }
 
-    fn describe_error(&mut self, error_code: ErrorCode, slot: u64) -> Option<ErrorDetails> {
+    pub fn describe_error(&mut self, error_code: ErrorCode, slot: u64) -> Option<ErrorDetails> {
         match error_code {
             ErrorCode::Aborted { contract, code } => {
                 let abi = self.find_abi(contract, slot);

@@ -19,6 +19,17 @@ pub enum WaitReason {
     AllowanceExceeded,
 }
 
+impl WaitReason {
+    /// Returns the reason as the HTTP API spells it.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::ContractPaused => "contract_paused",
+            Self::AccountBanned => "account_banned",
+            Self::AllowanceExceeded => "allowance_exceeded",
+        }
+    }
+}
+
 /// Returns why `contract` cannot run a call with `max_cpu_us` at `slot`, if it cannot.
 pub fn find_wait_reason(
     state: &impl StateReader,

@@ -10,6 +10,7 @@ mod module;
 mod project;
 mod query;
 mod scaffold;
+mod scheduled_calls;
 mod serve;
 mod toolchain;
 mod view;
@@ -62,6 +63,8 @@ pub enum ContractCommand {
     Pause(PauseCommand),
     /// Prints a contract's ABI or its rows
     Query(query::QueryOptions),
+    /// Prints the calls that a contract has scheduled and that have not taken effect
+    ListScheduled(scheduled_calls::ListScheduledOptions),
     /// Serves the pages in ./web on loopback, and forwards every other request to a node
     Serve(serve::ServeOptions),
     /// Serves the SDK's `TestChain` on stdin and stdout
@@ -101,6 +104,7 @@ impl ContractCommand {
             Self::View(options) => block_on(options.run(output)),
             Self::Pause(command) => block_on(command.run(output)),
             Self::Query(options) => block_on(options.run(output)),
+            Self::ListScheduled(options) => block_on(options.run(output)),
             Self::Serve(options) => block_on(options.run(output)),
             Self::Harness => harness::serve_requests(),
         }

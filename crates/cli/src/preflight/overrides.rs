@@ -28,6 +28,7 @@ pub(super) enum ChangeKind {
     Action,
     ReturnValue,
     OwedCalls,
+    ScheduledCalls,
     MissingAbi,
     UncheckedIndexes,
 }
@@ -49,6 +50,9 @@ impl ChangeKind {
             Self::ReturnValue => "other contracts would misread it; give the action a new name",
             Self::OwedCalls => {
                 "owed calls could not succeed; keep the arguments until `tx retry` or `tx cancel-owed` has settled them"
+            }
+            Self::ScheduledCalls => {
+                "scheduled calls would fail forever; keep the action until `contract list-scheduled` shows none of them"
             }
             Self::MissingAbi => "nothing can be checked against the stored rows and events",
             Self::UncheckedIndexes => {

@@ -5,6 +5,7 @@ use meterchain_abi::{Abi, Action, Table, Type};
 use meterchain_client::{Client, ContractInfo, OwedCall};
 use meterchain_sdk::{ContractError, SdkError};
 use meterchain_types::Name;
+use serde_json::{Value, json};
 use wasmparser::{Parser, Payload};
 
 use super::deployments::{Deployment, list_predecessors, load_history};
@@ -44,7 +45,7 @@ pub async fn check_upgrade(
     compare_events(&history, &next, &mut findings);
     compare_actions(&history, &next, &mut findings);
     check_stored_maps(client, &deployed, &history, code, &mut findings).await?;
-    check_owed_calls(client, contract, &history, &next, code, &mut findings).await?;
+    check_pending_calls(client, contract, &history, &next, code, &mut findings).await?;
     findings.check(contract, overrides)
 }
 
@@ -76,7 +77,7 @@ pub async fn check_activated_upgrade(
             .await?;
     }
     check_stored_maps(client, &before, &history[1..], code, &mut findings).await?;
-    check_owed_calls(client, contract, &history, &next, code, &mut findings).await?;
+    check_pending_calls(client, contract, &history, &next, code, &mut findings).await?;
     findings.check(contract, overrides)
 }
 
@@ -85,6 +86,15 @@ fn has_undeclared_indexes(code: &[u8]) -> bool {
     Parser::new(0).parse_all(code).any(|payload| match payload {
         Ok(Payload::ExportSection(exports)) => (exports.into_iter().flatten())
             .any(|export| export.name.starts_with("index entries of ")),
+        _ => false,
+    })
+}
+
+fn imports_scheduling(code: &[u8]) -> bool {
+    Parser::new(0).parse_all(code).any(|payload| match payload {
+        Ok(Payload::ImportSection(imports)) => {
+            (imports.into_imports().flatten()).any(|import| import.name == "schedule_call")
+        }
         _ => false,
     })
 }
@@ -199,8 +209,8 @@ fn compare_actions(history: &[Deployment], next: &Abi, findings: &mut Findings) 
     }
 }
 
-/// Finds the owed calls whose arguments the module before `code` decodes, but `next` does not.
-async fn check_owed_calls(
+/// Finds the owed and the scheduled calls whose arguments the module before `code` decodes, but `next` does not.
+async fn check_pending_calls(
     client: &Client,
     contract: Name,
     history: &[Deployment],
@@ -229,25 +239,39 @@ async fn check_owed_calls(
     if previous.actions().iter().all(is_kept) {
         return Ok(());
     }
-    let describe_call = |OwedCall { call, debtor, .. }: &OwedCall| {
-        let action = call.action.as_str();
-        let args = match &call.args {
-            Some(args) => (active.encode_args(action, &serde_json::to_value(args).ok()?)).ok()?,
-            None => hex::decode(call.args_hex.as_ref()?).ok()?,
+    let is_broken = |action: &str, args: Value, args_hex: &Option<String>| {
+        let args = match args_hex {
+            Some(args_hex) => hex::decode(args_hex).ok(),
+            None => active.encode_args(action, &args).ok(),
+        };
+        let Some(args) = args else {
+            return false;
         };
         let is_readable = next.decode_args(action, &args).is_ok_and(|args| {
             (new_map_types.get(action)).is_none_or(|args_type| !has_repeated_key(args_type, &args))
         });
-        (previous.decode_args(action, &args).is_ok() && !is_readable)
-            .then(|| format!("{debtor} owes a call of {action}"))
+        previous.decode_args(action, &args).is_ok() && !is_readable
     };
-    for owed in client.list_owed_calls(None, None).await? {
-        if owed.call.contract == contract {
-            findings.add(
-                ChangeKind::OwedCalls,
-                owed.call.action,
-                describe_call(&owed),
-            );
+    for OwedCall { call, debtor, .. } in client.list_owed_calls(None, None).await? {
+        let action = call.action;
+        if call.contract == contract && is_broken(action.as_str(), json!(call.args), &call.args_hex)
+        {
+            let description = format!("{debtor} owes a call of {action}");
+            findings.add(ChangeKind::OwedCalls, action, [description]);
+        }
+    }
+    // Nodes of release 0.4.0 lack the route, but a module for their chains cannot schedule.
+    if !history
+        .iter()
+        .any(|deployment| imports_scheduling(&deployment.code))
+    {
+        return Ok(());
+    }
+    for call in (client.list_scheduled_calls(contract, usize::MAX).await?).calls {
+        let action = call.action;
+        if is_broken(action.as_str(), json!(call.args), &call.args_hex) {
+            let description = format!("a call of {action} is scheduled");
+            findings.add(ChangeKind::ScheduledCalls, action, [description]);
         }
     }
     Ok(())

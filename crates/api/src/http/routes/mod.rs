@@ -14,6 +14,7 @@ mod openapi;
 mod parameters;
 mod proof;
 mod rows;
+mod scheduled_calls;
 mod simulate;
 mod snapshots;
 mod socket;
@@ -77,6 +78,7 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(contracts::get_contract))
         .routes(routes!(contracts::get_abi))
         .routes(routes!(contracts::get_code))
+        .routes(routes!(scheduled_calls::list_calls))
         .routes(routes!(rows::list_rows))
         .routes(routes!(rows::get_row))
 }
