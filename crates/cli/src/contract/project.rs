@@ -6,8 +6,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use meterchain_sdk::testing::protocol::{BINARY_VARIABLE, CONTRACT_VARIABLE, MODULE_VARIABLE};
-use meterchain_types::Name;
-use meterchain_types::Rules;
+use meterchain_types::{Hash, Name, Rules};
 use serde::Deserialize;
 
 use super::draw_paths::check_draw_paths;
@@ -43,6 +42,12 @@ struct Manifest {
 #[derive(Deserialize)]
 struct Package {
     name: Name,
+}
+
+/// The output of `cargo metadata`.
+#[derive(Deserialize)]
+struct Metadata {
+    target_directory: PathBuf,
 }
 
 /// A line of `cargo --message-format=json`.
@@ -126,11 +131,31 @@ impl Project {
         Ok(path)
     }
 
+    /// Cargo gives the modules of all projects one file name, and does not notice when one replaces
+    /// another. In a shared target directory, each project therefore gets a subdirectory.
+    fn find_target_directory(&self) -> Result<PathBuf> {
+        let output = create_wasm_cargo_command()?
+            .current_dir(&self.directory)
+            .args(["metadata", "--no-deps", "--format-version=1"])
+            .stderr(Stdio::inherit())
+            .output()
+            .context("cannot run cargo")?;
+        let Metadata { target_directory } = serde_json::from_slice(&output.stdout)
+            .with_context(|| format!("the build of {} failed", self.name))?;
+        if target_directory == self.directory.join("target") {
+            return Ok(target_directory);
+        }
+        let digest = Hash::of_bytes(self.directory.as_os_str().as_encoded_bytes());
+        Ok(target_directory.join(format!("{}-{}", self.name, hex::encode(&digest.0[..4]))))
+    }
+
     fn create_build_command(&self, subcommand: &str, protocol_version: u32) -> Result<Command> {
         let mut command = create_wasm_cargo_command()?;
         command
             .current_dir(&self.directory)
             .args([subcommand, "--lib", "--release", "--target", WASM_TARGET])
+            .arg("--target-dir")
+            .arg(self.find_target_directory()?)
             .env(
                 "CARGO_ENCODED_RUSTFLAGS",
                 list_contract_flags(self.is_sdk_only, protocol_version).join("\x1f"),
