@@ -60,6 +60,8 @@ pub fn parse_key(key: &[u8]) -> Option<(&'static str, String, &[u8])> {
         }
         state_key::DRAW_KEYS_PREFIX => return Some(("draw_keys", hex::encode(rest), &[])),
         state_key::TICKET_PREFIX => return Some(("tickets", hex::encode(rest), &[])),
+        meterchain_types::SCHEDULED_CALL_PREFIX => "scheduled_call",
+        meterchain_types::SCHEDULE_QUEUE_PREFIX => "schedule_queue",
         state_key::CODE_PREFIX => return Some(("code", hex::encode(rest), &[])),
         state_key::EPOCH_PREFIX => return Some(("epoch", format_epoch(rest)?, &[])),
         state_key::MISSED_TURNS_PREFIX => return Some(("missed_turns", format_epoch(rest)?, &[])),
