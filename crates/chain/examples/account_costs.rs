@@ -90,7 +90,7 @@ fn main() {
         report_block(&format!("{call_count} calls"), &chain, call_count, None);
     }
     for (key_count, entry_count, name_length) in
-        [(1, 1, 8), (1, 4, 8), (1, 32, 8), (31, 1, 32), (8, 32, 32)]
+        [(1, 1, 8), (1, 4, 8), (1, 32, 8), (31, 1, 32), (4, 32, 32)]
     {
         let create_key = |key_index| {
             let entries = (0..entry_count).map(|index| match entry_count {

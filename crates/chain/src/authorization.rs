@@ -12,8 +12,9 @@ use crate::execution::{ResourceCounter, is_interruptible};
 
 /// The maximum number of full and session keys of one account.
 pub const MAX_ACCOUNT_KEYS: usize = 32;
-/// The maximum number of entries in the scopes of one account. Each of its transactions decodes them.
-const MAX_ACCOUNT_SCOPE_ENTRIES: usize = 256;
+/// The maximum number of entries in the scopes of one account. Each of its transactions
+/// decodes and rewrites them, for about 0.2 µs each, which no bill includes.
+const MAX_ACCOUNT_SCOPE_ENTRIES: usize = 128;
 
 /// Why an account cannot have a list of keys.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -138,7 +138,7 @@ fn scopes_have_limits() {
     );
     let largest_scope =
         Vec::from_iter((0..32).map(|index| format!("probe:action{index}"))).join(",");
-    for index in 0..8 {
+    for index in 0..4 {
         assert_eq!(
             add_key(create_key(&format!("session{index}"), &largest_scope)),
             None
