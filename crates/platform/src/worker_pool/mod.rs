@@ -3,22 +3,17 @@
 //! `journal/decisions/node/worker-pool.md` explains why it is not a general work-stealing library.
 
 mod fork;
+mod placement;
 mod queues;
 #[cfg(test)]
 mod tests;
 
-use std::cell::Cell;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use self::fork::{run_on_pool, run_with_helpers};
 use self::queues::Queues;
-
-thread_local! {
-    /// The queues of the pool that this thread belongs to, for comparison only.
-    static OWN_QUEUES: Cell<*const Queues> = const { Cell::new(std::ptr::null()) };
-}
 
 /// Dropping it ends the threads once they have run the queued tasks.
 struct Threads {
@@ -28,7 +23,7 @@ struct Threads {
 
 impl Threads {
     fn contains_caller(&self) -> bool {
-        OWN_QUEUES.get() == Arc::as_ptr(&self.queues)
+        self.queues.get_caller_index().is_some()
     }
 }
 
@@ -91,7 +86,7 @@ impl WorkerPool {
             return Ok(Self::inline());
         }
         let threads = Threads {
-            queues: Arc::default(),
+            queues: Queues::new(thread_count).into(),
             count: thread_count,
         };
         for index in 0..thread_count {
@@ -99,10 +94,7 @@ impl WorkerPool {
             std::thread::Builder::new()
                 .name(format!("worker-{index}"))
                 .stack_size(Self::STACK_BYTES)
-                .spawn(move || {
-                    OWN_QUEUES.set(Arc::as_ptr(&queues));
-                    queues.run_worker();
-                })?;
+                .spawn(move || queues.run_worker(index))?;
         }
         Ok(Self(Some(Arc::new(threads))))
     }

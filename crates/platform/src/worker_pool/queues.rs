@@ -3,6 +3,7 @@
 //! An idle thread polls briefly and then sleeps. It never yields the processor, because it would count
 //! as available for a whole time slice. The thread that slept last is woken first.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,6 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::Thread;
 
 use super::fork::Fork;
+use super::placement::{Placement, unbind_caller};
 use crate::{CpuClock, SystemClock};
 
 /// About the time that waking a thread takes on a virtual machine.
@@ -25,7 +27,14 @@ enum Task {
     Fork(Arc<Fork>),
 }
 
-#[derive(Default)]
+/// A thread of the pool, with its index.
+type Sleeper = (usize, Thread);
+
+thread_local! {
+    /// The queues of the pool that this thread belongs to, for comparison only, and its index there.
+    static MEMBERSHIP: Cell<(*const Queues, usize)> = const { Cell::new((std::ptr::null(), 0)) };
+}
+
 struct State {
     urgent: VecDeque<Closure>,
     /// They can be long, so a thread that waits for a fork starts none.
@@ -33,9 +42,10 @@ struct State {
     forks: VecDeque<Arc<Fork>>,
     /// The idle threads that poll or have been woken. Each will take a task if there is one.
     searching_count: usize,
-    idle_sleepers: Vec<Thread>,
+    idle_sleepers: Vec<Sleeper>,
     /// The threads that sleep until their forks have finished.
-    waiting_sleepers: Vec<Thread>,
+    waiting_sleepers: Vec<Sleeper>,
+    placement: Placement,
     is_closed: bool,
 }
 
@@ -43,9 +53,23 @@ impl State {
     fn count_tasks(&self) -> usize {
         self.urgent.len() + self.jobs.len() + self.forks.len()
     }
+
+    fn get_sleepers(&mut self, is_idle: bool) -> &mut Vec<Sleeper> {
+        match is_idle {
+            true => &mut self.idle_sleepers,
+            false => &mut self.waiting_sleepers,
+        }
+    }
+
+    /// Returns the thread, which the caller wakes once it has released the lock.
+    fn take_sleeper(&mut self, is_idle: bool) -> Option<Thread> {
+        let (index, thread) = self.get_sleepers(is_idle).pop()?;
+        self.searching_count += usize::from(is_idle);
+        self.placement.bind_worker(index);
+        Some(thread)
+    }
 }
 
-#[derive(Default)]
 pub(super) struct Queues {
     state: Mutex<State>,
     /// Copies of the lengths, for polling without the lock.
@@ -55,6 +79,30 @@ pub(super) struct Queues {
 }
 
 impl Queues {
+    pub fn new(thread_count: usize) -> Self {
+        Self {
+            state: Mutex::new(State {
+                urgent: VecDeque::new(),
+                jobs: VecDeque::new(),
+                forks: VecDeque::new(),
+                searching_count: 0,
+                idle_sleepers: Vec::new(),
+                waiting_sleepers: Vec::new(),
+                placement: Placement::new(thread_count),
+                is_closed: false,
+            }),
+            urgent_count: 0.into(),
+            job_count: 0.into(),
+            fork_count: 0.into(),
+        }
+    }
+
+    /// Returns the index of the calling thread, if it belongs to this pool.
+    pub fn get_caller_index(&self) -> Option<usize> {
+        let (queues, index) = MEMBERSHIP.get();
+        std::ptr::eq(queues, self).then_some(index)
+    }
+
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no task runs under the lock")
     }
@@ -66,7 +114,12 @@ impl Queues {
     }
 
     pub fn push_urgent(&self, closure: Closure) {
-        self.push_task(false, |state| state.urgent.push_back(closure));
+        self.push_task(false, |state| {
+            if self.get_caller_index().is_none() {
+                state.placement.record_caller();
+            }
+            state.urgent.push_back(closure);
+        });
     }
 
     pub fn push_job(&self, closure: Closure) {
@@ -84,11 +137,8 @@ impl Queues {
         if state.searching_count >= state.count_tasks().min(MAX_SEARCHING_COUNT) {
             return;
         }
-        let mut sleeper = state.idle_sleepers.pop();
-        state.searching_count += usize::from(sleeper.is_some());
-        if sleeper.is_none() && !is_job {
-            sleeper = state.waiting_sleepers.pop();
-        }
+        let sleeper =
+            (state.take_sleeper(true)).or_else(|| (!is_job).then(|| state.take_sleeper(false))?);
         drop(state);
         sleeper.iter().for_each(Thread::unpark);
     }
@@ -106,7 +156,7 @@ impl Queues {
     pub fn close(&self) {
         let mut state = self.lock_state();
         state.is_closed = true;
-        state.idle_sleepers.iter().for_each(Thread::unpark);
+        (state.idle_sleepers.iter()).for_each(|(_, thread)| thread.unpark());
     }
 
     /// Wakes threads for the other tasks and runs the first outside the lock, or else returns the lock.
@@ -124,11 +174,11 @@ impl Queues {
         };
         self.publish_counts(&state);
         let missing_count = state.count_tasks().saturating_sub(state.searching_count);
-        let first_index = state.idle_sleepers.len().saturating_sub(missing_count);
-        let mut sleepers = Vec::from_iter(state.idle_sleepers.drain(first_index..));
-        state.searching_count += sleepers.len();
+        state.placement.record_worker(MEMBERSHIP.get().1, true);
+        let mut sleepers =
+            Vec::from_iter((0..missing_count).map_while(|_| state.take_sleeper(true)));
         if sleepers.len() < missing_count && !(state.urgent.is_empty() && state.forks.is_empty()) {
-            sleepers.extend(state.waiting_sleepers.pop());
+            sleepers.extend(state.take_sleeper(false));
         }
         drop(state);
         sleepers.iter().for_each(Thread::unpark);
@@ -155,8 +205,9 @@ impl Queues {
     }
 
     /// The body of a thread of the pool.
-    pub fn run_worker(&self) {
-        let (thread, mut has_polled) = (std::thread::current(), false);
+    pub fn run_worker(&self, index: usize) {
+        MEMBERSHIP.set((self, index));
+        let mut has_polled = false;
         let mut state = self.lock_state();
         loop {
             let Some(idle_state) = self.run_next_task(state, true) else {
@@ -176,11 +227,7 @@ impl Queues {
                 state.searching_count -= 1;
                 continue;
             }
-            state.idle_sleepers.push(thread.clone());
-            state = self.sleep(state);
-            if !remove_thread(&mut state.idle_sleepers, &thread) {
-                state.searching_count -= 1;
-            }
+            state = self.sleep(state, true);
         }
     }
 
@@ -191,20 +238,40 @@ impl Queues {
             if fork.is_finished() {
                 return;
             }
-            if let Some(mut state) = self.run_next_task(self.lock_state(), false)
+            if let Some(state) = self.run_next_task(self.lock_state(), false)
                 && !has_event
             {
-                let thread = std::thread::current();
-                state.waiting_sleepers.push(thread.clone());
-                remove_thread(&mut self.sleep(state).waiting_sleepers, &thread);
+                drop(self.sleep(state, false));
             }
         }
     }
 
-    fn sleep(&self, state: MutexGuard<'_, State>) -> MutexGuard<'_, State> {
+    /// Returns when another thread has woken the caller, or without a reason.
+    fn sleep<'a>(
+        &'a self,
+        mut state: MutexGuard<'a, State>,
+        is_idle: bool,
+    ) -> MutexGuard<'a, State> {
+        let (_, index) = MEMBERSHIP.get();
+        state.placement.record_worker(index, false);
+        state
+            .get_sleepers(is_idle)
+            .push((index, std::thread::current()));
         drop(state);
         std::thread::park();
-        self.lock_state()
+        state = self.lock_state();
+        let sleepers = state.get_sleepers(is_idle);
+        let position = sleepers.iter().position(|(other, _)| *other == index);
+        let is_taken = position.map(|position| sleepers.remove(position)).is_none();
+        if state.placement.take_binding(index) {
+            drop(state);
+            let cores = unbind_caller();
+            state = self.lock_state();
+            state.placement.set_cores(cores);
+        }
+        state.placement.record_worker(index, true);
+        state.searching_count -= usize::from(is_idle && is_taken);
+        state
     }
 }
 
@@ -213,12 +280,6 @@ fn run_closure(closure: Closure) {
     if std::panic::catch_unwind(std::panic::AssertUnwindSafe(closure)).is_err() {
         std::process::abort();
     }
-}
-
-/// Returns whether `threads` had `thread`.
-fn remove_thread(threads: &mut Vec<Thread>, thread: &Thread) -> bool {
-    let index = threads.iter().position(|other| other.id() == thread.id());
-    index.map(|index| threads.remove(index)).is_some()
 }
 
 /// Returns whether `condition` became true within [`POLL_NS`].
