@@ -21,7 +21,8 @@ Simplex already separates the two votes. The vote to finalize waits for the verd
 ## What a notarization no longer shows
 
 - **That the block is worth replaying to its end.** A faulty leader's block of several minutes can now be notarized, and the replay of a notarized block could not be cancelled. Now it ends shortly after its view, and resumes
-  for a view whose block extends it. Only a certificate, or the engine's use of it as a parent, makes it required.
+  for a view whose block extends it. A certificate, or the engine's use of it as a parent, makes it required.
+  A model that reviewed this found a halt: the last block of an epoch is proposed again without a stream, so nothing resumed its replay. A notarization without a nullification now does.
 - **That a voter is fast.** Late votes decide who leads and relays. A voter that votes early says so, and says when its replay has ended; the later of the two times is rated, against the time at which a quorum had finished.
   An idle chain sends neither message.
 - **That a voter can serve the block.** Only those that have replayed it are asked.

@@ -211,9 +211,14 @@ impl Ledger {
                 debug!(epoch, view, "entered a view");
                 self.fork_choice.record_entry(Round { epoch, view });
             }
-            Event::Notarized { epoch, view, .. } => {
+            Event::Notarized {
+                epoch,
+                view,
+                block_id,
+            } => {
                 debug!(epoch, view, "saw a notarization");
-                self.fork_choice.record_notarization(Round { epoch, view });
+                self.fork_choice
+                    .record_notarization(Round { epoch, view }, block_id);
             }
             Event::FinalizeVoteSynced { block_id } => {
                 if let Some(mesh) = &self.services.mesh

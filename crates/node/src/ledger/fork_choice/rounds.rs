@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use meterchain_types::SignedHeader;
+use meterchain_types::{Hash, SignedHeader};
 
 use crate::wire::Round;
 
@@ -16,7 +16,7 @@ struct RoundStatus {
     has_vote: bool,
     /// Whether it did so before the block had a verdict.
     is_vote_early: bool,
-    is_notarized: bool,
+    notarized_id: Option<Hash>,
     is_nullified: bool,
 }
 
@@ -55,11 +55,19 @@ impl Rounds {
 
     /// Returns whether the block of `round` may still need a vote that this node has not cast.
     pub fn is_vote_pending(&self, round: Round) -> bool {
-        (self.statuses.get(&round)).is_none_or(|status| !status.has_vote && !status.is_notarized)
+        (self.statuses.get(&round))
+            .is_none_or(|status| !status.has_vote && status.notarized_id.is_none())
     }
 
-    pub fn record_notarization(&mut self, round: Round) {
-        self.statuses.entry(round).or_default().is_notarized = true;
+    pub fn record_notarization(&mut self, round: Round, block_id: Hash) {
+        self.statuses.entry(round).or_default().notarized_id = Some(block_id);
+    }
+
+    /// Returns the notarized blocks, with their rounds, that no leader can skip without a nullification.
+    pub fn list_unskippable(&self) -> impl Iterator<Item = (Hash, Round)> {
+        (self.statuses.iter())
+            .filter(|(_, status)| !status.is_nullified)
+            .filter_map(|(round, status)| Some((status.notarized_id?, *round)))
     }
 
     pub fn record_nullification(&mut self, round: Round) {
@@ -70,7 +78,7 @@ impl Rounds {
     /// block unless a notarization arrives later.
     pub fn is_skipped(&self, round: Round) -> bool {
         let status = self.statuses.get(&round);
-        status.is_some_and(|status| status.is_nullified && !status.is_notarized)
+        status.is_some_and(|status| status.is_nullified && status.notarized_id.is_none())
     }
 
     /// Returns whether the next leader is expected to extend the block of `round`. A leader can

@@ -204,7 +204,7 @@ fn block_of_a_skipped_view_is_replayed_only_when_needed() {
         fork_choice
     });
     queried.add_query(query);
-    notarized.record_notarization(create_round(1));
+    notarized.record_notarization(create_round(1), block.id());
     for fork_choice in [queried, notarized] {
         assert!(fork_choice.find_replay_task(None).is_some());
     }
@@ -360,7 +360,7 @@ fn notarized_block_is_certified_only_by_its_verdict() {
         query_block(fork_choice, block, QueryKind::Certify(create_round(1)))
     };
     fork_choice.record_streamed_header(block.header.clone());
-    fork_choice.record_notarization(create_round(1));
+    fork_choice.record_notarization(create_round(1), block.id());
     assert_eq!(certify(&mut fork_choice), None);
     fork_choice.add_block(block.clone(), true).unwrap();
     assert_eq!(certify(&mut fork_choice), None);
@@ -376,7 +376,7 @@ fn cancelled_replay_of_a_notarized_block_resumes_only_for_the_view_of_a_child() 
     let (block, (reply, _receiver)) = (&branch[0].0.block, oneshot::channel());
     fork_choice.record_entry(create_round(1));
     fork_choice.add_block(block.clone(), false).unwrap();
-    fork_choice.record_notarization(create_round(1));
+    fork_choice.record_notarization(create_round(1), block.id());
     fork_choice.add_query(Query {
         block_id: block.id(),
         question: QueryKind::Certify(create_round(1)),
@@ -394,4 +394,26 @@ fn cancelled_replay_of_a_notarized_block_resumes_only_for_the_view_of_a_child() 
     assert_eq!(find_round(&fork_choice), Some(2));
     fork_choice.record_entry(create_round(3));
     assert_eq!(find_round(&fork_choice), None);
+}
+
+/// The last block of an epoch is proposed again without a stream, so only its notarizations name it.
+#[test]
+fn cancelled_replay_resumes_for_a_notarization_that_no_leader_can_skip() {
+    let branch = build_branch(0, 1);
+    let block = &branch[0].0.block;
+    // The notarized view, the nullified one, and the round with which the replay may end.
+    for (notarized_view, nullified_view, expected) in [(1, 2, None), (2, 1, Some(create_round(2)))]
+    {
+        let mut fork_choice = create_fork_choice(&[]);
+        fork_choice.add_block(block.clone(), false).unwrap();
+        fork_choice.record_cancelled_replay(&block.id());
+        fork_choice.record_nullification(create_round(nullified_view));
+        fork_choice.record_entry(create_round(nullified_view + 1));
+        assert!(fork_choice.find_replay_task(None).is_none());
+        fork_choice.record_notarization(create_round(notarized_view), block.id());
+        assert_eq!(
+            fork_choice.find_replay_task(None).unwrap().awaiting_round,
+            expected
+        );
+    }
 }

@@ -40,7 +40,7 @@ impl Fixture {
     fn accept_parent(&mut self) {
         let (block, state) = self.parent.clone();
         self.fork_choice.record_valid_block(block, state);
-        (self.fork_choice).record_notarization(Round { epoch: 0, view: 1 });
+        (self.fork_choice).record_notarization(Round { epoch: 0, view: 1 }, self.parent.0.id());
     }
 
     fn begin_turn(&mut self, parent_view: u64) -> oneshot::Receiver<Hash> {
