@@ -4,3 +4,6 @@
 [the previous runs](four-regions.md) worse than the early one? Where does a producer's processor time go on those machines?
 One machine cannot answer this: the producers need about 70 busy cores, and the simulation has no signature checks, threads or congestion control.
 The smallest network that has the target's quorum is the target's own.
+
+**Second question.** Do 28 gateways hold 500,000 sockets with feeds and rows, 70,000 reads a second and the same latency? Does the chain then survive the loss and the return of a region, and 60,000 a second?
+A process has 20,000 file descriptors, so those sockets need 28 gateways, and with their generators 112 more cores.
