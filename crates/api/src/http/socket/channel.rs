@@ -123,7 +123,8 @@ impl Channel {
 
     /// Leases the announced size of the message in progress, before its memory is allocated.
     fn poll_input_lease(&mut self, context: &mut Context<'_>, byte_count: usize) -> Poll<()> {
-        if byte_count <= UNLEASED_BYTES {
+        let byte_count = byte_count.saturating_sub(UNLEASED_BYTES);
+        if byte_count == 0 {
             self.input_lease = None;
             return Poll::Ready(());
         }
