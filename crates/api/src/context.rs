@@ -13,6 +13,7 @@ use crate::config::ApiConfig;
 use crate::delivery::Delivery;
 use crate::error::{ApiError, ApiResult};
 use crate::http::gateway_routing::ResponseCache;
+use crate::http::socket::SubmissionQueue;
 use crate::limits::{ClientRateLimiter, ConnectionTable, FairPool, RefusalBudget, WakeModerator};
 use crate::link::RetainedStates;
 use crate::queries::block_loader::BlockLoader;
@@ -65,6 +66,7 @@ pub(crate) struct Context {
     pub long_simulations: FairPool,
     pub connections: Arc<ConnectionTable>,
     pub rates: ClientRateLimiter,
+    pub socket_submissions: SubmissionQueue,
     pub refusal_budget: RefusalBudget,
 }
 
@@ -154,6 +156,7 @@ impl Context {
                 common.max_pending_count,
                 common.reserved_descriptor_count,
             )),
+            socket_submissions: SubmissionQueue::default(),
             rates: ClientRateLimiter::new(config.max_rate_per_client),
             refusal_budget: RefusalBudget::new(config.max_refusal_rate, Instant::now()),
             config,

@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::feeds::remote_lookup::submit_to_follower;
 use crate::feeds::transaction_tracker::{create_refused_result, create_result};
+use crate::limits::Connection;
 use crate::queries::head_state::HeadState;
 use crate::services::Services;
 
@@ -57,7 +58,43 @@ pub async fn admit_transactions(
     transactions: Vec<SignedTransaction>,
     min_heights: MinHeights,
 ) -> Vec<TransactionResult> {
-    let context = &*caller.context;
+    let results = admit_batch(&caller.context, transactions, min_heights).await;
+    charge_capacity_refusals(&caller.context, &caller.connection, &results);
+    results
+}
+
+/// Counts the refusals for lack of room in the node's own mempool against `connection`.
+pub fn charge_capacity_refusals(
+    context: &Context,
+    connection: &Connection,
+    results: &[TransactionResult],
+) {
+    if context.gateway.is_some() || results.iter().all(|result| result.error.is_none()) {
+        return;
+    }
+    // In a pool with room, `pending_limit` concerns one sender, and others can share its connection.
+    let is_nearly_full = LazyCell::new(|| {
+        context
+            .get_node_services()
+            .is_ok_and(|node| node.mempool.is_nearly_full())
+    });
+    let codes = (results.iter().flat_map(|result| &result.error)).map(|error| error.code.as_str());
+    let count = codes
+        .filter(|code| *code == "mempool_full" || *code == "pending_limit" && *is_nearly_full)
+        .count();
+    (context.refusal_budget).charge_refusals(
+        &connection.last_refusal,
+        count as u32,
+        Instant::now().into(),
+    );
+}
+
+/// Like [`admit_transactions`], for any number of connections, whose refusals the caller charges.
+pub async fn admit_batch(
+    context: &Context,
+    transactions: Vec<SignedTransaction>,
+    min_heights: MinHeights,
+) -> Vec<TransactionResult> {
     if let Some(upstream) = context.source.get_upstream() {
         return submit_to_follower(context, &**upstream, transactions, min_heights).await;
     }
@@ -91,9 +128,6 @@ pub async fn admit_transactions(
     };
     let head = context.source.get_head();
     let state = &head.chain_state;
-    // In a pool with room, `pending_limit` concerns one sender, and others can share its connection.
-    let is_nearly_full = LazyCell::new(|| services.mempool.is_nearly_full());
-    let mut capacity_refusal_count = 0;
     let chain_incarnation = head.get_incarnation();
     let describe_admission = |((id, sender, incarnation), admission)| match admission {
         AdmissionResult::Pending => create_result(Some(id), TransactionStatus::Pending),
@@ -110,11 +144,6 @@ pub async fn admit_transactions(
             if !matches!(refusal, Refusal::Expired { .. })
                 && !may_be_decided(context, state, &id) =>
         {
-            capacity_refusal_count += u32::from(match refusal {
-                Refusal::MempoolFull {} => true,
-                Refusal::PendingLimit { .. } => *is_nearly_full,
-                _ => false,
-            });
             match refusal {
                 // Later blocks can already hold the sender's pending transactions.
                 Refusal::PendingLimit { .. } if was_stale || head.is_stale() => {
@@ -130,15 +159,9 @@ pub async fn admit_transactions(
         }
         _ => create_result(Some(id), TransactionStatus::Unknown),
     };
-    let results = (summaries.into_iter().zip(admissions))
+    (summaries.into_iter().zip(admissions))
         .map(describe_admission)
-        .collect();
-    (context.refusal_budget).charge_refusals(
-        &caller.connection.last_refusal,
-        capacity_refusal_count,
-        Instant::now().into(),
-    );
-    results
+        .collect()
 }
 
 /// Returns whether the transaction `id` may be final or expired in `state` or in a certified block.

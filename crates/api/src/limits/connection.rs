@@ -313,6 +313,10 @@ pub struct Lease {
 }
 
 impl Lease {
+    pub fn get_connection(&self) -> &Arc<Connection> {
+        &self.connection
+    }
+
     pub fn get_amount(&self) -> usize {
         self.amount
     }

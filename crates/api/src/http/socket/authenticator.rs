@@ -1,7 +1,6 @@
 //! Establishes the account that a socket's limits count for, and checks that its key stays valid.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use axum::http::StatusCode;
 use base64::Engine;
@@ -10,10 +9,11 @@ use meterchain_chain::records::read_account;
 use meterchain_crypto::verify_authorization;
 use meterchain_models::{ServerMessage, compute_authentication_message};
 use meterchain_types::{Authorization, Hash, KeyScope, Name, Refusal, decode};
+use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::replies::Replies;
 use crate::caller::Caller;
+use crate::delivery::Inbox;
 use crate::error::{ApiError, ApiResult};
 use crate::http::consistency::wait_for_head;
 
@@ -23,7 +23,12 @@ const CONTENDED_RECHECK_BLOCK_COUNT: u64 = 10;
 
 pub struct Authenticator {
     pub challenge: Hash,
-    credential: Option<(Arc<Credential>, AbortOnDropHandle<()>)>,
+    pub was_used: bool,
+    /// It is absent after a failed check.
+    credential: Option<Arc<Credential>>,
+    /// The height at the latest check of `credential`.
+    checked_height: Option<u64>,
+    check: Option<(oneshot::Receiver<ApiResult<()>>, AbortOnDropHandle<()>)>,
 }
 
 struct Credential {
@@ -31,27 +36,24 @@ struct Credential {
     authorization: Authorization,
     /// The signed message.
     message: Hash,
-    checked_height: AtomicU64,
-    is_being_checked: AtomicBool,
 }
 
 impl Authenticator {
     pub fn new() -> Self {
         Self {
             challenge: Hash(rand::random()),
+            was_used: false,
             credential: None,
+            checked_height: None,
+            check: None,
         }
     }
 
-    pub fn has_credential(&self) -> bool {
-        self.credential.is_some()
-    }
-
-    /// Replaces the socket's account. `replies` gets the reply, from a state of at least `min_height`.
+    /// Replaces the socket's account. The key is read from a state of at least `min_height`.
     pub fn start_authentication(
         &mut self,
         caller: &Caller,
-        replies: &Arc<Replies>,
+        inbox: &Arc<Inbox>,
         account: Name,
         authorization: &str,
         min_height: u64,
@@ -63,10 +65,10 @@ impl Authenticator {
                     "authorization: expected the base64 of one authorization, as in a transaction",
                 )
             })?;
-        if self.credential.take().is_some() {
+        if self.checked_height.take().is_some() {
             caller.connection.set_account(None);
         }
-        let credential = Credential {
+        self.credential = Some(Arc::new(Credential {
             account,
             authorization,
             message: compute_authentication_message(
@@ -74,75 +76,71 @@ impl Authenticator {
                 &self.challenge,
                 account,
             ),
-            checked_height: 0.into(),
-            is_being_checked: false.into(),
-        };
-        self.start_check(caller, replies, Arc::new(credential), min_height);
+        }));
+        self.was_used = true;
+        self.start_check(caller, inbox, min_height);
         Ok(())
     }
 
-    pub fn recheck_if_due(&mut self, caller: &Caller, replies: &Arc<Replies>) {
-        let Some((credential, _)) = &self.credential else {
+    /// Applies the outcome of a check, or starts one that is due. Returns what the client must be told.
+    pub fn advance_checks(&mut self, caller: &Caller, inbox: &Arc<Inbox>) -> Option<ServerMessage> {
+        let height = caller.context.delivery.get_height();
+        let Some((outcome, _)) = &mut self.check else {
+            let block_count = height.saturating_sub(self.checked_height?);
+            if block_count >= RECHECK_BLOCK_COUNT
+                || block_count >= CONTENDED_RECHECK_BLOCK_COUNT
+                    && caller.context.rates.is_contended(caller.client)
+            {
+                self.start_check(caller, inbox, 0);
+            }
+            return None;
+        };
+        let (error, account) = (
+            outcome.try_recv().ok()?.err(),
+            self.credential.as_ref()?.account,
+        );
+        let is_first = self.checked_height.replace(height).is_none();
+        self.check = None;
+        // A node's own failure revokes nothing.
+        if !is_first && error.as_ref().is_none_or(|error| error.body.retryable) {
+            return None;
+        }
+        if error.is_some() {
+            (self.credential, self.checked_height) = (None, None);
+        }
+        (caller.connection).set_account(error.is_none().then_some(account));
+        let error = error.map(|error| *error.body);
+        Some(ServerMessage::Authenticated { account, error })
+    }
+
+    /// The inbox is signalled when [`Self::advance_checks`] can end the check.
+    pub fn is_checking(&self) -> bool {
+        self.check.is_some()
+    }
+
+    fn start_check(&mut self, caller: &Caller, inbox: &Arc<Inbox>, min_height: u64) {
+        let Some(credential) = self.credential.clone() else {
             return;
         };
-        let checked_height = credential.checked_height.load(Ordering::Relaxed);
-        let block_count = (caller.context.delivery.get_height()).saturating_sub(checked_height);
-        let is_due = block_count >= RECHECK_BLOCK_COUNT
-            || block_count >= CONTENDED_RECHECK_BLOCK_COUNT
-                && caller.context.rates.is_contended(caller.client);
-        if is_due && !self.is_checking() && caller.connection.get_account().is_some() {
-            self.start_check(caller, replies, credential.clone(), 0);
-        }
-    }
-
-    /// The session is woken when the check ends.
-    pub fn is_checking(&self) -> bool {
-        (self.credential.as_ref())
-            .is_some_and(|(credential, _)| credential.is_being_checked.load(Ordering::Acquire))
-    }
-
-    fn start_check(
-        &mut self,
-        caller: &Caller,
-        replies: &Arc<Replies>,
-        credential: Arc<Credential>,
-        min_height: u64,
-    ) {
-        credential.is_being_checked.store(true, Ordering::Relaxed);
-        let task = tokio::spawn(credential.clone().run_check(
-            caller.clone(),
-            replies.clone(),
-            min_height,
-        ));
-        self.credential = Some((credential, AbortOnDropHandle::new(task)));
+        let (caller, inbox, is_first) =
+            (caller.clone(), inbox.clone(), self.checked_height.is_none());
+        let (sender, receiver) = oneshot::channel();
+        let task = tokio::spawn(async move {
+            drop(sender.send(credential.read_key(&caller, min_height, is_first).await));
+            inbox.signal.notify_one();
+        });
+        self.check = Some((receiver, AbortOnDropHandle::new(task)));
     }
 }
 
 impl Credential {
-    async fn run_check(self: Arc<Self>, caller: Caller, replies: Arc<Replies>, min_height: u64) {
-        let (account, is_first) = (self.account, caller.connection.get_account().is_none());
-        let outcome = Box::pin(self.clone().read_key(&caller, min_height, is_first)).await;
-        // A node's own failure revokes nothing.
-        if is_first || outcome.as_ref().is_err_and(|error| !error.body.retryable) {
-            (caller.connection).set_account(outcome.is_ok().then_some(account));
-            let error = outcome.err().map(|error| *error.body);
-            replies.push_message(
-                &caller.connection,
-                &ServerMessage::Authenticated { account, error },
-            );
-        }
-        (self.checked_height).store(caller.context.delivery.get_height(), Ordering::Relaxed);
-        self.is_being_checked.store(false, Ordering::Release);
-        replies.wake_session();
-    }
-
     async fn read_key(
         self: Arc<Self>,
         caller: &Caller,
         min_height: u64,
         checks_signature: bool,
     ) -> ApiResult<()> {
-        wait_for_head(&caller.context, min_height).await?;
+        Box::pin(wait_for_head(&caller.context, min_height)).await?;
         // When all players of a failed node arrive at once, nothing depends on their checks yet.
         let _permit = match caller.context.rates.is_contended(caller.client)
             || !caller.connection.is_admitted_socket()
@@ -158,7 +156,7 @@ impl Credential {
             ),
         };
         let check = move |caller: &Caller| self.check_key(caller, checks_signature);
-        caller.run_subscription_read(None, check).await
+        Box::pin(caller.run_subscription_read(None, check)).await
     }
 
     fn check_key(&self, caller: &Caller, checks_signature: bool) -> ApiResult<()> {

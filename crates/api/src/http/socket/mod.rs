@@ -5,9 +5,10 @@ mod authenticator;
 mod channel;
 mod frame_decoder;
 mod input_pacer;
-mod replies;
 mod requests;
 mod row_subscriptions;
 mod session;
+mod submission_queue;
 
 pub use session::serve_socket;
+pub use submission_queue::SubmissionQueue;

@@ -1,41 +1,56 @@
 //! Answers HTTP requests that arrive on a socket, whose account's limits they then have.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use axum::body::{Body, HttpBody, to_bytes};
 use axum::http::{Method, Request};
 use axum::response::{IntoResponse, Response};
 use meterchain_models::{ServerMessage, SocketRequest, SocketResponse};
+use parking_lot::Mutex;
 
-use super::replies::Replies;
+use super::channel::Channel;
+use crate::delivery::Inbox;
 use crate::error::{ApiError, ApiResult};
 use crate::http::dispatch::Dispatcher;
+use crate::limits::{Lease, Resource};
+use crate::payload::append_json;
 
 /// The socket is not read while this many are unanswered.
 const MAX_OPEN_REQUEST_COUNT: usize = 64;
 
+type Responses = Mutex<Vec<(Vec<u8>, Lease)>>;
+
 pub struct Requests {
     dispatcher: Arc<Dispatcher>,
-    open_count: Arc<AtomicUsize>,
+    open_count: usize,
+    responses: Arc<Responses>,
 }
 
 impl Requests {
     pub fn new(dispatcher: Arc<Dispatcher>) -> Self {
         Self {
             dispatcher,
-            open_count: Arc::default(),
+            open_count: 0,
+            responses: Arc::default(),
         }
     }
 
-    /// The session is woken when this may have changed.
     pub fn is_full(&self) -> bool {
-        self.open_count.load(Ordering::Acquire) >= MAX_OPEN_REQUEST_COUNT
+        self.open_count >= MAX_OPEN_REQUEST_COUNT
     }
 
-    /// Gives the response to `replies`. The dispatcher charges the request.
-    pub fn start_request(&self, replies: &Arc<Replies>, message: SocketRequest) -> ApiResult<()> {
-        let (dispatcher, open_count) = (self.dispatcher.clone(), self.open_count.clone());
+    pub fn queue_responses(&mut self, channel: &mut Channel) {
+        if self.open_count > 0 {
+            for (text, _lease) in std::mem::take(&mut *self.responses.lock()) {
+                channel.queue_text(&text, true);
+                self.open_count -= 1;
+            }
+        }
+    }
+
+    /// Signals `inbox` when the response can be queued. The dispatcher charges the request.
+    pub fn start_request(&mut self, inbox: &Arc<Inbox>, message: SocketRequest) -> ApiResult<()> {
+        let (dispatcher, responses) = (self.dispatcher.clone(), self.responses.clone());
         // A page on another origin can open a socket there, but must read nothing else.
         if dispatcher.connection.is_admin {
             return Err(ApiError::malformed(
@@ -53,8 +68,8 @@ impl Requests {
             .ok()
             .filter(|_| message.path.starts_with("/v1/"))
             .ok_or_else(invalid_path)?;
-        open_count.fetch_add(1, Ordering::Relaxed);
-        let replies = replies.clone();
+        self.open_count += 1;
+        let inbox = inbox.clone();
         tokio::spawn(async move {
             let connection = dispatcher.connection.clone();
             let answer = async {
@@ -64,12 +79,15 @@ impl Requests {
                     Err(error) => convert_response(message.request, error.into_response()).await,
                 }
             };
-            tokio::select! {
-                Ok(response) = answer => replies.push_message(&connection, &ServerMessage::Response(response)),
-                () = connection.wait_until(|| connection.is_closing()) => {}
-            }
-            open_count.fetch_sub(1, Ordering::Release);
-            replies.wake_session();
+            let response = tokio::select! {
+                Ok(response) = answer => response,
+                () = connection.wait_until(|| connection.is_closing()) => return,
+            };
+            let mut text = Vec::new();
+            append_json(&mut text, &ServerMessage::Response(response));
+            let lease = connection.acquire_lease(Resource::Bytes, text.capacity());
+            responses.lock().push((text, lease));
+            inbox.signal.notify_one();
         });
         Ok(())
     }

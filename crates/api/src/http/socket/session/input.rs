@@ -10,11 +10,12 @@ use super::Session;
 use crate::config::MAX_BATCH_SIZE;
 use crate::error::ApiError;
 use crate::feeds::submission::{
-    MinHeights, admit_transactions, check_submissions_allowed, may_be_decided, record_refusal,
+    MinHeights, check_submissions_allowed, may_be_decided, record_refusal,
 };
 use crate::feeds::transaction_tracker::{RESULT_BYTES, create_refused_result};
 use crate::http::request_body::parse_json_object;
 use crate::http::socket::channel::SessionResult;
+use crate::http::socket::submission_queue::{Submission, queue_submission};
 use crate::limits::Resource;
 
 /// The socket is not read beyond this many bytes before the session answers.
@@ -89,30 +90,21 @@ impl Session {
             admission: (self.required_height).max(self.sent_height.min(system_call_height)),
             refusal: self.required_height.max(self.sent_height),
         };
-        let (caller, amount) = (self.caller.clone(), transactions.len() * RESULT_BYTES);
-        let lease = (caller.connection).acquire_lease(Resource::Bytes, byte_count + amount);
         for transaction in &transactions {
             self.tracker.watch_transaction(transaction.id(), true);
         }
-        // Only a refusal wakes the session, whose memory has left the processor's cache by then.
-        let inbox = self.tracker.inbox.clone();
-        tokio::spawn(async move {
-            let connection = &caller.connection;
-            let results = tokio::select! {
-                // A transaction that arrived together with the close is still handed to admission.
-                biased;
-                results = admit_transactions(&caller, transactions, min_heights) => results,
-                () = connection.wait_until(|| connection.is_closing()) => return,
-            };
-            drop(lease);
-            for result in
-                (results.into_iter()).filter(|result| result.status == TransactionStatus::Refused)
-            {
-                let lease = connection.acquire_lease(Resource::Bytes, RESULT_BYTES);
-                inbox.refusals.lock().push((result, lease));
-                inbox.signal.notify_one();
-            }
-        });
+        let amount = byte_count + transactions.len() * RESULT_BYTES;
+        let submission = Submission {
+            transactions,
+            byte_count,
+            min_heights,
+            inbox: self.tracker.inbox.clone(),
+            lease: self
+                .caller
+                .connection
+                .acquire_lease(Resource::Bytes, amount),
+        };
+        queue_submission(&self.caller.context, submission);
         Ok(())
     }
 
@@ -123,12 +115,14 @@ impl Session {
                 account,
                 authorization,
             }) => {
-                let is_repeated = self.authenticator.has_credential();
-                let (replies, min_height) =
-                    (&self.replies, self.required_height.max(self.sent_height));
+                let is_repeated = self.authenticator.was_used;
+                let (inbox, min_height) = (
+                    &self.tracker.inbox,
+                    self.required_height.max(self.sent_height),
+                );
                 (self.authenticator).start_authentication(
                     &self.caller,
-                    replies,
+                    inbox,
                     account,
                     &authorization,
                     min_height,
@@ -136,7 +130,7 @@ impl Session {
                 return Ok(is_repeated);
             }
             Ok(ClientMessage::Request(request)) => {
-                self.requests.start_request(&self.replies, request)?;
+                self.requests.start_request(&self.tracker.inbox, request)?;
                 return Ok(false);
             }
             Ok(ClientMessage::Watch { ids }) => {

@@ -18,7 +18,6 @@ use tokio_tungstenite::tungstenite::Message;
 use self::subscriptions::NumberedSubscription;
 use super::authenticator::Authenticator;
 use super::channel::{Channel, SessionEnd, SessionResult};
-use super::replies::Replies;
 use super::requests::Requests;
 use super::row_subscriptions::RowSubscriptions;
 use crate::caller::Caller;
@@ -37,7 +36,6 @@ struct Session {
     tracker: TransactionTracker,
     authenticator: Authenticator,
     requests: Requests,
-    replies: Arc<Replies>,
     subscriptions: Vec<NumberedSubscription>,
     rows: RowSubscriptions,
     /// The delivered height at which every subscription was last caught up.
@@ -82,7 +80,6 @@ impl Session {
     ) -> Option<Box<Self>> {
         let inbox = Arc::new(Inbox::for_socket());
         Some(Box::new(Self {
-            replies: Arc::new(Replies::new(inbox.clone())),
             channel: Channel::new(upgrade.await.ok()?, caller.clone()),
             tracker: TransactionTracker::new(caller.clone(), inbox, detail),
             caller,
@@ -111,7 +108,7 @@ impl Session {
             Box::pin(self.wait_for_admission()).await?;
         }
         loop {
-            (self.authenticator).recheck_if_due(&self.caller, &self.replies);
+            self.advance_authentication();
             let has_backlog = self.send_final_blocks().await?;
             // A cancelled wait for a bulk turn would lose its position in the queue.
             if self.tracker.is_blocked() {
@@ -151,6 +148,7 @@ impl Session {
             }
             while self.authenticator.is_checking() {
                 self.tracker.inbox.signal.notified().await;
+                self.advance_authentication();
             }
             SessionResult::Ok(())
         };
@@ -163,6 +161,14 @@ impl Session {
                 .connections
                 .create_socket_limit_error()
                 .into()),
+        }
+    }
+
+    fn advance_authentication(&mut self) {
+        if let Some(message) =
+            (self.authenticator).advance_checks(&self.caller, &self.tracker.inbox)
+        {
+            self.channel.queue_message(&message);
         }
     }
 
@@ -193,9 +199,7 @@ impl Session {
                 self.channel.queue_message(&ServerMessage::Result(result));
             }
         }
-        for (text, _lease) in self.replies.take_messages() {
-            self.channel.queue_text(&text, true);
-        }
+        self.requests.queue_responses(&mut self.channel);
         let marked_height = self.tracker.inbox.marked_height.load(Ordering::Relaxed);
         let can_continue =
             self.caught_up_height < Some(marked_height) && self.send_subscribed_blocks().await?;
