@@ -11,6 +11,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use meterchain_models::SOCKET_PATH;
 use parking_lot::Mutex;
+use serde_json::json;
 use tokio::sync::OnceCell;
 
 use crate::error::{ApiError, ApiResult};
@@ -69,11 +70,21 @@ fn classify_route(path: &str, query: &str) -> Route {
 /// The middleware of a gateway's routes.
 pub async fn route_request(path: MatchedPath, request: Request, next: Next) -> ApiResult<Response> {
     let scope = request.extensions().get::<RequestScope>();
+    let has_no_block = scope.is_some_and(|scope| scope.get_height() == 0);
     let context = (scope.map(|scope| scope.context.clone()))
         .ok_or_else(|| ApiError::internal("the request has no scope"))?;
     let Some(gateway) = &context.gateway else {
         return Ok(next.run(request).await);
     };
+    // The status describes a block, and even that of the genesis needs its state.
+    if path.as_str() == "/v1/status" && has_no_block {
+        let details = json!({ "followers": gateway.upstream.list_followers() });
+        let message = "this gateway has not verified a block yet; details.followers says why";
+        return Err(
+            ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", message)
+                .with_details(details),
+        );
+    }
     match classify_route(path.as_str(), request.uri().query().unwrap_or_default()) {
         Route::StateRead => context.responses.share_response(request, next).await,
         Route::Local => Ok(next.run(request).await),

@@ -18,7 +18,7 @@ use tokio::task::JoinHandle;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::{accept_async, client_async};
 
-use crate::server::{TestServer, create_config, run_with_chain};
+use crate::server::{TestServer, create_config, run_with_chain, send_request};
 
 /// Alters a follower's message, and returns whether it is passed on.
 type Filter = Box<dyn FnMut(&mut FollowerMessage) -> bool + Send>;
@@ -114,8 +114,7 @@ impl Fixture {
 
     pub async fn wait_for_gateway(&self, gateway: &TestGateway) {
         let height = self.follower.chain.head.header.height;
-        wait_until(async || gateway.server.get_json("/v1/status").await["final_height"] == height)
-            .await;
+        wait_until(async || gateway.get_status().await["final_height"] == height).await;
     }
 
     pub async fn start_gateway(&self, lineage: Lineage) -> TestGateway {
@@ -163,8 +162,16 @@ impl Fixture {
 }
 
 impl TestGateway {
+    /// Returns the status, or before the first block the details of its error.
+    async fn get_status(&self) -> Value {
+        match send_request(self.server.build_get("/v1/status")).await {
+            (200, status) => status,
+            (_, mut body) => body["error"]["details"].take(),
+        }
+    }
+
     pub async fn get_follower(&self, index: usize) -> Value {
-        self.server.get_json("/v1/status").await["followers"][index].take()
+        self.get_status().await["followers"][index].take()
     }
 
     /// Waits until the gateway gives `cause` as the reason why it does not use its first follower.

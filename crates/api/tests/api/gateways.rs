@@ -495,7 +495,7 @@ fn gateway_is_not_ready_below_protocol_5() {
     run_gateway_test(Rules::V4, async |fixture| {
         let gateway = fixture.start_gateway(Lineage::default()).await;
         gateway.wait_for_error("protocol version 4").await;
-        for path in ["/health/ready", ROW_PATH, "/v1/producers"] {
+        for path in ["/health/ready", "/v1/status", ROW_PATH, "/v1/producers"] {
             assert_eq!(
                 get_error(gateway.server.build_get(path)).await,
                 "503 not_ready"
