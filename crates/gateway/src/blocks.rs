@@ -12,6 +12,7 @@ use tokio::time::timeout;
 use crate::error::{LinkError, Violation};
 use crate::shared::{CALL_TIMEOUT, Session, Shared};
 use crate::state::ProvenState;
+use crate::state_reads::create_request;
 
 /// A correct follower is never this far ahead of the state that it has announced.
 const MAX_UNAPPLIED_BLOCK_COUNT: usize = 64;
@@ -167,7 +168,7 @@ impl Publisher<'_> {
         if reads.is_empty() {
             return Ok(());
         }
-        let call = self.session.call(state.create_request(reads.clone()));
+        let call = self.session.call(create_request(&state.header, &reads));
         let reply = timeout(CALL_TIMEOUT, call)
             .await
             .map_err(LinkError::closed)??;

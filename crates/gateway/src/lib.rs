@@ -6,7 +6,7 @@
 //! |---|---|
 //! | `supervisor`, `failover` | Which follower is active |
 //! | `follower`, `blocks` | One follower's messages, and the blocks that the API gets |
-//! | `upstream`, `submissions`, `state` | The API's requests |
+//! | `upstream`, `submissions`, `state`, `state_reads` | The API's requests |
 //! | `interests` | What the active follower must send, and its successor too |
 //! | `verifier`, `link` | Certificates; one connection |
 
@@ -20,6 +20,7 @@ mod link;
 mod metrics;
 mod shared;
 mod state;
+mod state_reads;
 mod submissions;
 mod supervisor;
 mod upstream;

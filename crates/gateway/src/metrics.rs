@@ -63,10 +63,7 @@ impl Default for Metrics {
                 "Pending transactions sent again after a failover",
             ),
             entries: add_counter("entries_total", "Verified entries in the followed blocks"),
-            state_reads: add_counter(
-                "state_reads_total",
-                "Proofs of state requested from a follower",
-            ),
+            state_reads: add_counter("state_reads_total", "Reads of the state sent to a follower"),
             forwarded_requests: add_counter(
                 "forwarded_requests_total",
                 "Requests that a follower answered without a proof",

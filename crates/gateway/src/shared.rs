@@ -18,6 +18,7 @@ use crate::interests::Interests;
 use crate::link::Link;
 use crate::metrics::Metrics;
 use crate::state::{CodeCache, ProvenState};
+use crate::state_reads::ReadQueue;
 use crate::submissions::SubmissionQueue;
 use crate::supervisor::GatewayResources;
 use crate::verifier::Verifier;
@@ -41,6 +42,7 @@ pub struct Shared {
     /// The state that the API has, once it has one.
     pub head: watch::Sender<Option<Arc<ProvenState>>>,
     pub submissions: SubmissionQueue,
+    pub reads: ReadQueue,
     pub code: CodeCache,
     pub permits: Permits,
     /// Tells the supervisor that a follower has come or gone.

@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock, Weak};
 use ahash::HashMap;
 use bytes::Bytes;
 use lru::LruCache;
-use meterchain_api::link::{Reply, Request};
-use meterchain_api::{ApiError, ApiResult, RemoteState};
+use meterchain_api::link::Reply;
+use meterchain_api::{ApiError, RemoteState};
 use meterchain_chain::records::read_contract;
 use meterchain_state::{PartialState, Proof, ScanOrder, StateRead, StateReader};
 use meterchain_types::state_key::{self, CODE_PREFIX, CONTRACT_PREFIX};
@@ -15,8 +15,9 @@ use meterchain_types::{Block, ErrorCode, LocalFault, Name, SignedHeader};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use crate::error::{LinkError, Violation};
-use crate::shared::{CALL_TIMEOUT, Shared};
+use crate::error::LinkError;
+use crate::shared::Shared;
+use crate::state_reads::verify_reply;
 
 /// A head is replaced every slot. This bounds its memory while the chain halts.
 const MAX_CACHED_READ_COUNT: usize = 8_192;
@@ -76,48 +77,12 @@ impl ProvenState {
         }
     }
 
-    pub fn create_request(&self, reads: Vec<StateRead>) -> Request {
-        let height = self.header.height;
-        Request::ReadState { height, reads }
-    }
-
-    /// Returns `None` if the follower no longer has this state.
-    fn verify_reply(
-        &self,
-        reply: Reply,
-        reads: &[StateRead],
-    ) -> Result<Option<PartialState>, LinkError> {
-        let Reply::State(proof) = reply else {
-            return Err(LinkError::unexpected_reply());
-        };
-        let verify = |proof: meterchain_state::MultiProof| {
-            (proof.verify(&self.header.state_root))
-                .filter(|state| reads.iter().all(|read| state.read_entries(read).is_ok()))
-                .ok_or(Violation::WrongState(self.header.height))
-        };
-        Ok(proof.map(verify).transpose()?)
-    }
-
-    /// Returns the proven `reads`, or `None` if the follower no longer has this state.
-    pub async fn fetch_reads(
-        &self,
-        shared: &Shared,
-        reads: &[StateRead],
-    ) -> ApiResult<Option<PartialState>> {
-        shared.metrics.state_reads.inc();
-        let request = self.create_request(reads.to_vec());
-        (shared.call_follower(request, CALL_TIMEOUT, |reply| {
-            self.verify_reply(reply, reads)
-        }))
-        .await
-    }
-
-    fn block_on_read(&self, read: &StateRead) -> Result<PartialState, LocalFault> {
+    fn block_on_read(&self, read: &StateRead) -> Result<Arc<PartialState>, LocalFault> {
         let create_fault = |message: &str| LocalFault::Upstream(message.to_owned());
         let shared =
             (self.shared.upgrade()).ok_or_else(|| create_fault("the gateway has no block yet"))?;
-        let fetch = self.fetch_reads(&shared, std::slice::from_ref(read));
-        let state = block_on(&shared, fetch).map_err(|error| create_fault(&error.body.message))?;
+        let state = (shared.reads.block_on_read(&self.header, Some(read.clone())))
+            .map_err(|error| create_fault(&error.body.message))?;
         state.ok_or_else(|| {
             let height = self.header.height;
             create_fault(&format!(
@@ -185,7 +150,7 @@ impl ProvenState {
         reply: Reply,
         reads: &[StateRead],
     ) -> Result<(), LinkError> {
-        let state = self.verify_reply(reply, reads)?.ok_or_else(|| {
+        let state = verify_reply(&self.header, reply, reads)?.ok_or_else(|| {
             ApiError::upstream_unavailable("the follower no longer has the gateway's state")
         })?;
         for (key, code) in reads
@@ -197,11 +162,6 @@ impl ProvenState {
         }
         Ok(())
     }
-}
-
-/// Runs `future` for a read thread.
-pub fn block_on<T>(shared: &Shared, future: impl Future<Output = T>) -> T {
-    shared.runtime.block_on(future)
 }
 
 /// Returns the contracts that the entries of `block` name.

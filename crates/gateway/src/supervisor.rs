@@ -24,6 +24,7 @@ use crate::failover::{Candidate, Failover, Position};
 use crate::follower::{connect_follower, find_obstacle};
 use crate::shared::{Follower, Session, Shared};
 use crate::state::ProvenState;
+use crate::state_reads::send_reads;
 use crate::submissions::{resubmit_transactions, send_batches};
 use crate::upstream::Followers;
 use crate::verifier::Verifier;
@@ -31,8 +32,8 @@ use crate::verifier::Verifier;
 const SELECTION_INTERVAL: Duration = Duration::from_millis(50);
 /// A starting gateway waits this long for all followers, since any of them can know of a recovery.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
-/// They wait for followers, not for a processor.
-const DEFAULT_READ_THREAD_COUNT: usize = 64;
+/// They wait for followers, not for a processor, and start when they are needed.
+const DEFAULT_READ_THREAD_COUNT: usize = 256;
 
 /// What a gateway gets from its machine.
 #[derive(Clone)]
@@ -76,6 +77,7 @@ impl Gateway {
             interests: Mutex::default(),
             head: watch::Sender::new(None),
             submissions: Default::default(),
+            reads: Default::default(),
             code: Default::default(),
             permits: Default::default(),
             follower_signal: Notify::new(),
@@ -108,12 +110,13 @@ impl Gateway {
         tokio::select! {
             (lineage, ..) = select_all(sessions) => lineage,
             never = select_followers(&self.shared) => match never {},
+            never = send_reads(&self.shared) => match never {},
             never = send_batches(&self.shared) => match never {},
         }
     }
 }
 
-/// Returns what `/v1/status` describes before the first block. It has no readable state.
+/// Returns the API's head before the first block. It is never shown, and has no readable state.
 fn create_empty_head(anchor: &TrustAnchor) -> RemoteHead {
     let header = BlockHeader {
         protocol_version: anchor.epoch.protocol_version,

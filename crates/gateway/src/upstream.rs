@@ -18,7 +18,8 @@ use tokio::time::timeout;
 use crate::error::{LinkError, Violation};
 use crate::follower::describe_follower;
 use crate::shared::{CALL_TIMEOUT, LONG_CALL_TIMEOUT, Shared};
-use crate::state::{ProvenState, block_on};
+use crate::state::ProvenState;
+use crate::state_reads::create_request;
 
 pub struct Followers(pub Arc<Shared>);
 
@@ -31,7 +32,12 @@ impl Shared {
             return Ok(());
         }
         let store_code = |reply| head.store_code(self, reply, &reads);
-        (self.call_follower(head.create_request(reads.clone()), CALL_TIMEOUT, store_code)).await
+        (self.call_follower(
+            create_request(&head.header, &reads),
+            CALL_TIMEOUT,
+            store_code,
+        ))
+        .await
     }
 
     async fn look_up_transactions(&self, ids: &[TransactionId]) -> ApiResult<Vec<Lookup>> {
@@ -227,7 +233,7 @@ impl Upstream for Followers {
     }
 
     fn read_header(&self, height: u64) -> ApiResult<Option<Arc<SignedHeader>>> {
-        block_on(&self.0, self.0.fetch_header(height))
+        self.0.runtime.block_on(self.0.fetch_header(height))
     }
 
     fn read_state(&self, height: u64) -> ApiResult<Option<RemoteHead>> {
@@ -240,7 +246,7 @@ impl Upstream for Followers {
             header.clone(),
             None,
         ));
-        let is_retained = block_on(&self.0, state.fetch_reads(&self.0, &[]))?.is_some();
+        let is_retained = self.0.reads.block_on_read(&header, None)?.is_some();
         Ok(is_retained.then_some(RemoteHead {
             header,
             epoch,

@@ -1,12 +1,11 @@
 //! Low-priority threads for requests that read the disk or run contracts.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Instant;
 
 use meterchain_platform::{WorkerPool, lower_thread_priority};
-use parking_lot::Mutex;
-use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
 use super::fair_queue::{FairQueue, Flow};
@@ -14,21 +13,39 @@ use crate::error::{ApiError, ApiResult};
 
 type Job = Box<dyn FnOnce() + Send>;
 
-/// A fixed number of threads behind a bounded fair queue. The threads start at the first job.
+/// Up to `max_thread_count` threads behind a bounded fair queue. A thread starts when a job finds
+/// none idle. Idle threads sleep, where those of a work-stealing pool would search each other's queues.
 pub struct FairPool {
     name: &'static str,
+    max_thread_count: usize,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    state: Mutex<PoolState>,
+    job_signal: Condvar,
+}
+
+struct PoolState {
+    queue: FairQueue<Job>,
     thread_count: usize,
-    threads: OnceLock<Result<ThreadPool, ThreadPoolBuildError>>,
-    queue: Arc<Mutex<FairQueue<Job>>>,
+    is_closed: bool,
 }
 
 impl FairPool {
     pub fn new(name: &'static str, thread_count: usize, queue_length: usize) -> Self {
+        let state = PoolState {
+            queue: FairQueue::new(queue_length),
+            thread_count: 0,
+            is_closed: false,
+        };
         Self {
             name,
-            thread_count: thread_count.max(1),
-            threads: OnceLock::new(),
-            queue: Arc::new(Mutex::new(FairQueue::new(queue_length))),
+            max_thread_count: thread_count.max(1),
+            shared: Arc::new(Shared {
+                state: Mutex::new(state),
+                job_signal: Condvar::new(),
+            }),
         }
     }
 
@@ -40,8 +57,6 @@ impl FairPool {
         job: impl FnOnce() -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
         let name = self.name;
-        let threads = self.threads.get_or_init(|| self.start_threads());
-        let threads = threads.as_ref().map_err(ApiError::internal)?;
         let (sender, receiver) = oneshot::channel();
         let owned_job = Arc::new(Mutex::new(Some(job)));
         let queued_job = Arc::downgrade(&owned_job);
@@ -53,10 +68,9 @@ impl FairPool {
                 drop(sender.send(result));
             }
         });
-        let shed_job = self.queue.lock().push_job(flow, job);
-        if shed_job.is_none() {
-            let queue = self.queue.clone();
-            threads.spawn(move || run_next_job(&queue));
+        let shed_job = self.shared.state.lock().queue.push_job(flow, job);
+        if shed_job.is_none() && !self.shared.job_signal.notify_one() {
+            self.start_thread()?;
         }
         drop(shed_job);
         receiver.await.map_err(|_| {
@@ -66,25 +80,43 @@ impl FairPool {
         })?
     }
 
-    fn start_threads(&self) -> Result<ThreadPool, ThreadPoolBuildError> {
-        let name = self.name;
-        ThreadPoolBuilder::new()
-            .num_threads(self.thread_count)
-            .thread_name(move |index| format!("api-{name}-{index}"))
-            .stack_size(WorkerPool::STACK_BYTES)
-            .start_handler(|_| lower_thread_priority())
-            .build()
+    /// Fails only if the pool is left without a thread.
+    fn start_thread(&self) -> ApiResult<()> {
+        let mut state = self.shared.state.lock();
+        if state.thread_count == self.max_thread_count {
+            return Ok(());
+        }
+        let shared = self.shared.clone();
+        let builder = (std::thread::Builder::new().stack_size(WorkerPool::STACK_BYTES))
+            .name(format!("api-{}-{}", self.name, state.thread_count));
+        match builder.spawn(move || run_jobs(&shared)) {
+            Ok(_) => state.thread_count += 1,
+            Err(error) if state.thread_count == 0 => return Err(ApiError::internal(error)),
+            Err(_) => {}
+        }
+        Ok(())
     }
 }
 
-fn run_next_job(queue: &Mutex<FairQueue<Job>>) {
-    let Some((flow, job)) = queue.lock().pop_job() else {
-        return;
-    };
-    let start_time = Instant::now();
-    job();
-    let cost_ns = start_time.elapsed().as_nanos() as u64;
-    queue.lock().charge_job(flow, cost_ns);
+impl Drop for FairPool {
+    fn drop(&mut self) {
+        self.shared.state.lock().is_closed = true;
+        self.shared.job_signal.notify_all();
+    }
+}
+
+fn run_jobs(shared: &Shared) {
+    lower_thread_priority();
+    let mut state = shared.state.lock();
+    while !state.is_closed {
+        let Some((flow, job)) = state.queue.pop_job() else {
+            shared.job_signal.wait(&mut state);
+            continue;
+        };
+        let start_time = Instant::now();
+        MutexGuard::unlocked(&mut state, job);
+        (state.queue).charge_job(flow, start_time.elapsed().as_nanos() as u64);
+    }
 }
 
 #[cfg(test)]
