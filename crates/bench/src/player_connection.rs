@@ -290,7 +290,7 @@ impl Connection {
         if let Some(previous) = previous {
             recorder.record_update((index, template), previous, &message, finality_time);
         }
-        if self.player.is_checked {
+        if self.player.is_checked && template.is_single_row() {
             let value = message.rows.pop().and_then(|row| row.value);
             (recorder.latest_values).insert(template.format_path(self.player.account), value);
         }

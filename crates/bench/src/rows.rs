@@ -16,12 +16,13 @@ use crate::feeds::DeliverySamples;
 use crate::node_message::NodeMessage;
 use crate::reads::ACCOUNT_PLACEHOLDER;
 
-/// A row that each socket follows, written `CONTRACT/TABLE/KEY`.
+/// A row that each socket follows, written `CONTRACT/TABLE/KEY`. The key `top=N` selects the last N rows.
 #[derive(Clone, Debug)]
 pub struct RowTemplate {
     contract: Name,
     table: String,
     key: String,
+    top_count: Option<u32>,
 }
 
 impl FromStr for RowTemplate {
@@ -35,6 +36,7 @@ impl FromStr for RowTemplate {
             contract: contract.parse()?,
             table: table.to_owned(),
             key: key.to_owned(),
+            top_count: key.strip_prefix("top=").map(str::parse).transpose()?,
         })
     }
 }
@@ -43,7 +45,10 @@ impl RowTemplate {
     pub(crate) fn create_request(&self, subscription: u32, account: Name) -> SubscribeRowsRequest {
         let key = self.key.replace(ACCOUNT_PLACEHOLDER, account.as_str());
         SubscribeRowsRequest {
-            key: Some(serde_json::from_str(&key).unwrap_or(Value::String(key))),
+            key: (self.top_count.is_none())
+                .then(|| serde_json::from_str(&key).unwrap_or(Value::String(key))),
+            limit: self.top_count,
+            reverse: self.top_count.map(|_| true),
             ..SubscribeRowsRequest::for_table(subscription, self.contract, &self.table)
         }
     }
@@ -54,6 +59,10 @@ impl RowTemplate {
             "/v1/contracts/{}/tables/{}/rows/{key}",
             self.contract, self.table
         )
+    }
+
+    pub(crate) fn is_single_row(&self) -> bool {
+        self.top_count.is_none()
     }
 
     fn is_shared(&self) -> bool {

@@ -84,7 +84,7 @@ pub struct TrafficOptions {
     #[arg(long, requires = "connections")]
     feeds: bool,
     /// Makes each WebSocket follow this row, and checks and times its changes. `{account}` stands for
-    /// the socket's first account, as in `arcade/balances/{account}`
+    /// the socket's first account, as in `arcade/balances/{account}`. The key `top=N` follows the last N rows
     #[arg(long, value_name = "CONTRACT/TABLE/KEY", num_args = 1.., requires = "connections")]
     rows: Vec<RowTemplate>,
     /// Times the deliveries from these nodes' first report of a block, such as a gateway's followers

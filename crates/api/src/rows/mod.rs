@@ -101,6 +101,17 @@ impl RowHub {
     }
 }
 
+/// Wakes the next sockets, and returns whether there were any. They are enough for the other I/O
+/// threads to take a share, which would otherwise pause as idle while this one writes alone.
+fn wake_sockets(context: &Context, wakeups: &mut WakeQueue) -> bool {
+    const BATCH_COUNT: usize = 4;
+    let has_woken = (0..BATCH_COUNT).filter(|_| wakeups.wake_batch()).count() > 0;
+    if has_woken {
+        context.wake_moderator.end_pause();
+    }
+    has_woken
+}
+
 /// The height up to which every current feed is complete, so that a block need not visit the feeds
 /// that it does not change.
 #[derive(Default)]

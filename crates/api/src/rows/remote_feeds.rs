@@ -15,6 +15,7 @@ use tokio::time::sleep;
 use super::catch_up::wake_members;
 use super::feed::{Feed, Position};
 use super::query::{Selection, TableLayout};
+use super::wake_sockets;
 use super::window::Window;
 use crate::caller::{Caller, OVERLOAD_RETRY_DELAY};
 use crate::context::Context;
@@ -24,8 +25,8 @@ use crate::limits::Resource;
 use crate::link::{ProvenRows, RowNotice};
 
 const QUEUE_LENGTH: usize = 64;
-/// New subscriptions cause batches at any rate, so this many batches of wakeups do not wait for them.
-const MIN_WAKE_ROUND_COUNT: usize = 64;
+/// New subscriptions cause batches at any rate, so this many rounds of wakeups do not wait for them.
+const MIN_WAKE_ROUND_COUNT: usize = 16;
 /// A feed that is further behind reads its rows again, so that it holds few proofs.
 const MAX_BACKLOG_LENGTH: usize = 16;
 
@@ -153,15 +154,15 @@ pub(super) async fn update_remote_feeds(context: Arc<Context>) {
     let mut batches = context.rows.remote_feeds.receiver.lock().await;
     let mut wakeups = WakeQueue::default();
     while let Some(batch) = batches.recv().await {
-        let (context, is_last) = (context.clone(), batch.is_last);
+        let (job_context, is_last) = (context.clone(), batch.is_last);
         let job = spawn_blocking(move || {
-            (context.rows.remote_feeds).apply_batch(&context, batch, &mut wakeups);
+            (job_context.rows.remote_feeds).apply_batch(&job_context, batch, &mut wakeups);
             wakeups
         });
         wakeups = job.await.expect("the update of the row feeds has panicked");
         let mut round_count = 0;
         while (batches.is_empty() || (is_last && round_count < MIN_WAKE_ROUND_COUNT))
-            && wakeups.wake_batch()
+            && wake_sockets(&context, &mut wakeups)
         {
             round_count += 1;
             yield_now().await;

@@ -20,6 +20,7 @@ use super::catch_up::{LoadedRows, MAX_LAG_BLOCK_COUNT, start_catch_up};
 use super::feed::{Feed, Position};
 use super::prefix_join::join_prefixes;
 use super::query::{Selection, TableLayout};
+use super::wake_sockets;
 use super::window::WriteRun;
 use crate::context::Context;
 use crate::delivery::WakeQueue;
@@ -334,7 +335,7 @@ pub async fn update_local_feeds(context: Arc<Context>) {
             context.rows.updater.find_height_on_branch(head) != Some(head.chain_state.header.height)
                 && unreadable_head != Some(identify_head(head))
         };
-        while !is_new(&context.source.get_head()) && wakeups.wake_batch() {
+        while !is_new(&context.source.get_head()) && wake_sockets(&context, &mut wakeups) {
             yield_now().await;
         }
         context.source.wait_until_head(is_new).await;
