@@ -1,7 +1,9 @@
 //! Several calls in one transaction have one outcome and one bill, and only the last may draw.
 
 use meterchain_testkit::Step::{self, *};
-use meterchain_testkit::{TestChain, assert_golden, parse_name};
+use meterchain_testkit::{
+    LossReaction, TestChain, add_lottery_contract, assert_golden, parse_name,
+};
 use meterchain_types::{
     AbiFingerprint, ErrorCode, LeadingResult, MAX_CALLS, Outcome, Receipt, Rules, SystemAction,
     Transaction, decode, encode, get_encoded_length,
@@ -182,6 +184,41 @@ fn leading_calls_cannot_leave_only_enough_of_a_limit_for_a_win() {
             }
         }
         assert!(draw_count > 0, "{:?}", leading_script[0]);
+    }
+}
+
+#[test]
+fn tickets_of_leading_calls_are_settled_only_if_the_last_call_succeeds() {
+    let mut chain = TestChain::with_genesis(|genesis| {
+        add_lottery_contract(genesis, "lottery");
+        add_lottery_contract(genesis, "other");
+    });
+    for (last_script, expected) in [
+        (&[Draw(1)][..], &[][..]),
+        (RESERVED_DRAW, &["lottery", "other"]),
+    ] {
+        let mut transaction = create_calls(
+            &chain,
+            &[("lottery", &[]), ("other", &[]), ("probe", last_script)],
+        );
+        for call in &mut transaction.options.leading_calls {
+            (call.action, call.args) = (
+                parse_name("commit"),
+                LossReaction::Nothing.encode_args(400_000),
+            );
+        }
+        chain.run_transaction(transaction);
+        let block = chain.append_settling_block(&[]);
+        let mut contracts = Vec::from_iter(
+            (block.entries.iter())
+                .filter(|entry| {
+                    entry.transaction.action.as_str() == "settle"
+                        && entry.receipt.error_code.is_none()
+                })
+                .map(|entry| entry.transaction.contract.as_str()),
+        );
+        contracts.sort_unstable();
+        assert_eq!(contracts, expected);
     }
 }
 
