@@ -2,7 +2,7 @@
 
 import { join } from "node:path";
 
-import { type Abi, Client, type Row, type RowView } from "@meterchain/client";
+import { type Abi, Client, listTickets, type Row, type RowView } from "@meterchain/client";
 import { beforeAll, expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
 
@@ -10,6 +10,8 @@ import { BINARY, collectItems, Devnet, REPOSITORY, runProgram } from "../../sdk/
 import {
   clickButton,
   expectText,
+  getField,
+  getRows,
   launchBrowser,
   openPage,
   PHONE_VIEWPORT,
@@ -47,10 +49,12 @@ async function callAction(sender: string, contract: string, action: string, args
 
 /** Returns the description of the item. */
 async function sellItem(seller: string, buyer: string, price: number): Promise<string> {
-  const [id, item] = (await callAction(seller, "market", "open_chest", {})).value as [bigint, object];
+  const { value: id, receipt } = await callAction(seller, "market", "open_chest", {});
+  const market = await client.loadContract("market");
+  const item = (await market.waitForSettlement(receipt, "reveal_chest")).value as object;
   await callAction(seller, "market", "offer_item", { id, price });
   await callAction(buyer, "market", "buy_item", { id, price });
-  return `${Object.keys(item).join()} ${id}`;
+  return `${Object.keys(item).join()} ${String(id)}`;
 }
 
 test("a player sees each payment and sale once, across a restart of the node and a reload", async () => {
@@ -111,6 +115,30 @@ test("subscriptions on both transports and the history select the same events by
   }
   const { transactions } = await client.getAccountHistory("player2", { topic: "player3", event: "sold" });
   expect(transactions).toMatchObject([{ action: "buy_item" }]);
+});
+
+test("a client awaits the settlement of a chest, and the explorer links its two receipts", async () => {
+  const market = await client.loadContract("market");
+  const player = await client.getDevnetSigner("player1");
+  const { receipt: commit } = await market.callAction(player, "open_chest", {});
+  const { value, receipt } = await market.waitForSettlement(commit, "reveal_chest");
+  expect(listTickets(commit)).toMatchObject([{ id: receipt.id, action: "reveal_chest", args: receipt.args }]);
+  expect(receipt).toMatchObject({ sender: "player1", charged_us: 0, draw: { ticket_id: receipt.id } });
+  expect(await market.getRow("items", ["player1", BigInt(String(commit.return_value))])).toEqual(value);
+  await expect(market.waitForSettlement(commit, "buy_item")).rejects.toThrow(
+    "has no ticket for market.buy_item",
+  );
+  await expect(market.callAction(player, "reveal_chest", { id: 1 })).rejects.toThrow("not_settlement");
+  const signal = AbortSignal.abort();
+  await expect(client.waitForSettlements(commit, { signal })).rejects.toBe(signal.reason);
+
+  const browser = await launchBrowser();
+  onTestFinished(() => browser.close());
+  const page = await openPage(browser, `${devnet.getUrl()}/explorer#/transactions/${commit.id}`);
+  await getRows(page, "Tickets").getByRole("link").click();
+  await expectText(getField(page, "Seed")).toBe(receipt.draw?.seed);
+  await expectText(getField(page, "Action")).toBe("reveal_chest");
+  await saveScreenshot(page, "settlement");
 });
 
 test("the feed continues after an empty page of the history", async () => {

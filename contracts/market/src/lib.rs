@@ -73,18 +73,25 @@ pub enum Error {
     PriceChanged = 3,
 }
 
-/// Sells the sender a random item, and refunds the price if it is a potion.
+/// Sells the sender a chest, and returns the id of the item that `reveal_chest` gives them.
 #[action]
-pub fn open_chest() -> (u64, Item) {
+pub fn open_chest() -> u64 {
     let sender = get_direct_sender();
-    // The payment can fail, so it comes before the draw.
     token::transfer_from::call(sender, get_contract(), CHEST_PRICE).invoke(&TOKEN);
     let id = CHEST_COUNT.update(&(), |count| {
         *count += 1;
         *count
     });
 
-    let roll = reserve_fuel(CHEST_FUEL).next_below(100);
+    reveal_chest::call(id).defer_draw(CHEST_FUEL);
+    id
+}
+
+/// Settles a chest with a random item, and refunds the price if it is a potion. Only the chain runs it.
+#[action]
+pub fn reveal_chest(id: u64) -> Item {
+    let roll = redeem_ticket().next_below(100);
+    let sender = get_sender();
     log!("{sender} rolled {roll}");
     let item = if roll < 50 {
         token::transfer::call(sender, CHEST_PRICE).send_to(&TOKEN);
@@ -93,7 +100,7 @@ pub fn open_chest() -> (u64, Item) {
         Item::Sword { damage: roll }
     };
     ITEMS.set(&(sender, id), &item);
-    (id, item)
+    item
 }
 
 #[action]

@@ -1,13 +1,21 @@
 //! Waiting for a transaction's receipt, and describing it as text.
 
+use std::time::Duration;
+
 use anyhow::{Context, bail};
-use meterchain_client::{Client, ReceiptSummary, TransactionResult, TransactionStatus};
+use meterchain_client::{
+    Client, ReceiptSummary, TransactionResult, TransactionStatus, list_ticket_ids,
+};
 use meterchain_sdk::testing::STACK_OVERFLOW_HINT;
-use meterchain_types::SignedTransaction;
+use meterchain_types::{SignedTransaction, TransactionId};
 use serde::Deserialize;
 use serde_json::Value;
+use tokio::time::timeout;
 
 use crate::output::Output;
+
+/// A settlement takes a block, unless the chain has halted or its contract is paused.
+const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Sends `transaction`, prints the result, and fails unless it executes.
 pub async fn submit_transaction(
@@ -25,8 +33,8 @@ pub async fn submit_transaction(
         .await
         .context("no node accepted the transaction")?
         .remove(0);
-    describe_result(&result)
-        .and_then(|text| output.print_result(&result, format_args!("transaction {id}\n{text}")))
+    let settlements = wait_for_settlements(client, &result).await;
+    print_outcome(&result, &settlements, id, output)
         .with_context(|| {
             format!(
                 "transaction {id} has the status {}; run `meterchain tx get {id}` before repeating the command",
@@ -34,8 +42,10 @@ pub async fn submit_transaction(
             )
         })?;
     match (result.status, result.error, result.receipt) {
-        (_, _, Some(receipt)) => describe_error(&receipt)
-            .map_or(Ok(()), |error| bail!("the transaction ended with {error}")),
+        (_, _, Some(receipt)) => match describe_error(&receipt) {
+            Some(error) => bail!("the transaction ended with {error}"),
+            None => check_settlements(&receipt, &settlements),
+        },
         (TransactionStatus::Final, ..) => bail!(
             "the transaction is final, so do not repeat it; this node lacks its receipt, which `meterchain tx get {id}` gets from a node with older blocks"
         ),
@@ -46,6 +56,49 @@ pub async fn submit_transaction(
         _ => bail!(
             "the status of the transaction is unknown; run `meterchain tx get {id}` before sending a replacement"
         ),
+    }
+}
+
+/// Returns the receipts that settle the tickets of `result`, up to the first that is late.
+async fn wait_for_settlements(client: &Client, result: &TransactionResult) -> Vec<Value> {
+    let mut receipts = Vec::new();
+    for id in result.receipt.iter().flat_map(list_ticket_ids) {
+        tracing::info!("the transaction is final; waiting for the settlement {id}");
+        match timeout(SETTLEMENT_TIMEOUT, client.wait_for_settlement(id)).await {
+            Ok(Ok(receipt)) => receipts.push(receipt),
+            _ => break,
+        }
+    }
+    receipts
+}
+
+fn print_outcome(
+    result: &TransactionResult,
+    settlements: &[Value],
+    id: TransactionId,
+    output: Output,
+) -> anyhow::Result<()> {
+    let mut text = format!("transaction {id}\n{}", describe_result(result)?);
+    for receipt in settlements {
+        let id = receipt["id"].as_str().unwrap_or_default();
+        text += &format!("\nsettlement {id}\n{}", describe_receipt(receipt)?);
+    }
+    let mut value = serde_json::to_value(result)?;
+    if !settlements.is_empty() {
+        value["settlements"] = settlements.into();
+    }
+    output.print_result(&value, text)
+}
+
+fn check_settlements(receipt: &Value, settlements: &[Value]) -> anyhow::Result<()> {
+    if let Some(error) = settlements.iter().find_map(describe_error) {
+        bail!("the transaction executed, but a settlement ended with {error}");
+    }
+    match list_ticket_ids(receipt).get(settlements.len()) {
+        Some(id) => bail!(
+            "the transaction executed, so do not repeat it; `meterchain tx get {id}` shows its ticket once that is settled"
+        ),
+        None => Ok(()),
     }
 }
 

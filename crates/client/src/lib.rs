@@ -12,6 +12,7 @@ mod node_url;
 mod scheduled_calls;
 mod socket;
 mod submission;
+mod tickets;
 
 pub use backoff::Backoff;
 pub use client::{ATTEMPTS_PER_URL, Client, DEFAULT_LIFETIME_SLOTS};
@@ -25,3 +26,4 @@ pub use models::{
 };
 pub use node_client::{MAX_BATCH_SIZE, NodeClient, Protocol, encode_transaction};
 pub use socket::Socket;
+pub use tickets::list_ticket_ids;

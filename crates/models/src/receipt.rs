@@ -97,6 +97,10 @@ pub struct Receipt {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub incarnation: Option<u32>,
+    /// Present if the chain made this entry, to settle a ticket or to record a seed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub draw: Option<DrawInfo>,
     /// The called contract. With `leading_calls`, this, `action`, `args` and `return_value` describe the last call.
     #[schema(value_type = schema::Name)]
     pub contract: Name,
@@ -174,6 +178,17 @@ pub struct LeadingCall {
     pub return_value_hex: Option<String>,
     /// The number of its entries in the receipt's `events`, which are in the order of the calls.
     pub event_count: u16,
+}
+
+/// What determines the random bytes of a settlement.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DrawInfo {
+    /// The `id` in the event `system.ticket` that committed the ticket.
+    #[schema(value_type = schema::Hash)]
+    pub ticket_id: TransactionId,
+    /// The hash of the producers' threshold signature for the block of that event.
+    #[schema(value_type = schema::Hash)]
+    pub seed: meterchain_types::Hash,
 }
 
 /// A call after a draw that failed. It wrote nothing, and from protocol version 3 on it stays owed.

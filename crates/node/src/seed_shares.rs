@@ -77,6 +77,15 @@ pub(crate) struct Dealing {
     faulty_indexes: Mutex<BTreeSet<u32>>,
 }
 
+/// Returns the request whose share goes with a finalize vote for the block of `state`.
+///
+/// Votes in different views bind nobody, even if they are a quorum together. That excludes the requests
+/// of the block's ancestors, and that of an epoch's last block, which is proposed again.
+fn find_voted_request(state: &ChainState) -> Result<Option<SeedRequest>, LocalFault> {
+    let request = state.get_seed_request(state.header.height)?;
+    Ok(request.filter(|_| state.header.next_epoch.is_none()))
+}
+
 /// A producer's side of the threshold signatures.
 #[derive(Clone)]
 pub(crate) struct SeedShares {
@@ -129,12 +138,7 @@ impl SeedShares {
 
     /// Follows this producer's synced finalize vote for the block of `state`.
     pub fn release_with_vote(&self, mesh: &Mesh, state: &ChainState) -> Result<(), LocalFault> {
-        // The last block of an epoch gets votes in several views, which together bind nobody.
-        if state.header.next_epoch.is_some() {
-            return Ok(());
-        }
-        let request = state.get_seed_request(state.header.height)?;
-        self.send_shares(mesh, state, request.as_slice())
+        self.send_shares(mesh, state, find_voted_request(state)?.as_slice())
     }
 
     /// Follows a new final `state`. Sending each open request's share again replaces lost messages,
@@ -204,5 +208,51 @@ impl SeedShares {
                 Err(_) => return None,
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meterchain_testkit::{LossReaction, TestChain, add_lottery_contract, parse_name};
+    use meterchain_types::SystemAction;
+
+    use super::*;
+
+    #[test]
+    fn vote_releases_no_share_for_an_ancestor_or_the_last_block_of_an_epoch() {
+        let mut chain = TestChain::with_genesis(|genesis| add_lottery_contract(genesis, "lottery"));
+        let commits = [(); 3].map(|()| chain.sign_commit("player0", LossReaction::Nothing));
+        let action = SystemAction::ScheduleEpoch {
+            activation_height: 0,
+            protocol_version: chain.head.epoch.protocol_version,
+            producers: chain.head.epoch.producers.clone(),
+            parameters: chain.head.epoch.parameters.clone(),
+        };
+        let change = chain.sign_transaction(chain.create_system_transaction("operator", &action));
+        let last_block = [commits[2].clone(), change];
+        for (transactions, expected_height) in [
+            (&commits[..1], Some(1)),
+            (&commits[1..2], Some(2)),
+            (&[], None),
+            (&last_block, None),
+        ] {
+            chain.append_block(transactions);
+            let request = find_voted_request(&chain.head).unwrap();
+            assert_eq!(request.map(|request| request.height), expected_height);
+        }
+        assert_eq!(chain.head.list_seed_requests(usize::MAX).unwrap().len(), 3);
+    }
+
+    #[test]
+    fn producer_displaces_only_its_own_shares() {
+        let (inbox, [honest, faulty]) = (ShareInbox::default(), ["p0", "p1"].map(parse_name));
+        let create_share = |index: usize| SeedShare {
+            subject: Hash::of_value("subject", &index),
+            signature: ThresholdSignature::ZERO,
+        };
+        inbox.add_share(honest, create_share(0));
+        (0..=RETAINED_SHARE_COUNT).for_each(|index| inbox.add_share(faulty, create_share(index)));
+        let shares = inbox.list_shares(&create_share(0).subject, (0..).zip([honest, faulty]));
+        assert_eq!(shares, [(0, ThresholdSignature::ZERO)]);
     }
 }

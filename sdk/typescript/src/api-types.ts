@@ -521,6 +521,13 @@ export interface components {
       /** @description The hash of its module. */
       code_hash: components["schemas"]["Hash"];
     };
+    /** @description What determines the random bytes of a settlement. */
+    DrawInfo: {
+      /** @description The hash of the producers' threshold signature for the block of that event. */
+      seed: components["schemas"]["Hash"];
+      /** @description The `id` in the event `system.ticket` that committed the ticket. */
+      ticket_id: components["schemas"]["Hash"];
+    };
     /** @description The configuration of one epoch. */
     Epoch: {
       /** Format: uint64 */
@@ -943,6 +950,8 @@ export interface components {
        * @description The bill.
        */
       cpu_us: number;
+      /** @description Present if the chain made this entry, to settle a ticket or to record a seed. */
+      draw?: components["schemas"]["DrawInfo"];
       /** @description Null if the transaction executed. */
       error_code: string | null;
       /** @description Present for `aborted` and `cpu_exceeded`. */

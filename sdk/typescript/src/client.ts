@@ -75,6 +75,7 @@ import {
   type StreamOrigin,
   type SubscriptionOptions,
 } from "./subscription.js";
+import { listTickets, type SettlementOptions, waitForTicket } from "./tickets.js";
 import { formatTopic, type TopicValue } from "./topics.js";
 import { BYTES_32, copyIdentity, signTransaction } from "./transaction.js";
 import {
@@ -275,6 +276,21 @@ export class Client {
     if (ids.length === 0) return;
     const message = `no node has the blocks of ${ids.length} further owed calls`;
     throw new ApiError({ code: "history_unavailable", message, retryable: false, details: { ids } });
+  }
+
+  /**
+   * Waits until the chain has settled each ticket of the final `receipt`, through any outage, and returns
+   * those receipts in order, whatever their outcomes. It needs protocol version 5.
+   */
+  async waitForSettlements(
+    receipt: Pick<Receipt, "id" | "events">,
+    options: SettlementOptions = {},
+  ): Promise<Receipt[]> {
+    const retryRequest = <T>(request: () => Promise<T>) => this.#retryRequest(request, options.signal);
+    const receipts: Receipt[] = [];
+    for (const ticket of listTickets(receipt))
+      receipts.push(await waitForTicket(this.#transport, retryRequest, receipt.id, ticket, options));
+    return receipts;
   }
 
   /** Runs an owed call again, at `signer`'s cost. It succeeds at most once; later retries throw `call_not_owed`. */

@@ -27,6 +27,7 @@ import { type StateRootSource, verifyRowProof } from "./proof.js";
 import { checkRange } from "./ranges.js";
 import { type IdentifiedRow, type RowUpdate, type RowView, watchRows } from "./row-watch.js";
 import { createBranchError, type SubscriptionOptions } from "./subscription.js";
+import { listTickets, type SettlementOptions } from "./tickets.js";
 import { formatTopic, type TopicValue } from "./topics.js";
 import { type ReadHeight, type Transport, UNORDERED } from "./transport.js";
 
@@ -133,6 +134,24 @@ export class Contract<A extends Abi = Abi> {
     options?: SendOptions,
   ): Promise<{ value: ActionResult<A, Name>; receipt: Receipt; failedCalls: FailedCall[] }> {
     const receipt = await this.#client.sendAction(signer, this.createAction(action, args), options);
+    return { value: this.getReturnValue(receipt, action), receipt, failedCalls: receipt.failed_calls ?? [] };
+  }
+
+  /**
+   * Waits until the chain has run `action` for the first such ticket of the final `commit`, and returns its
+   * result as {@link callAction} does. Throws unless the settlement was executed.
+   */
+  async waitForSettlement<Name extends ActionName<A>>(
+    commit: Receipt,
+    action: Name,
+    options?: SettlementOptions,
+  ): Promise<{ value: ActionResult<A, Name>; receipt: Receipt; failedCalls: FailedCall[] }> {
+    const index = listTickets(commit).findIndex(
+      (ticket) => ticket.contract === this.name && ticket.action === action,
+    );
+    const receipt = index < 0 ? undefined : (await this.#client.waitForSettlements(commit, options))[index];
+    if (!receipt) throw new AbiError(`transaction ${commit.id} has no ticket for ${this.name}.${action}`);
+    if (receipt.outcome !== "executed") throw new ExecutionError(receipt, true);
     return { value: this.getReturnValue(receipt, action), receipt, failedCalls: receipt.failed_calls ?? [] };
   }
 

@@ -39,3 +39,4 @@ export type { ReceiptFilter, SubscriptionOptions } from "./subscription.js";
 export type { TopicValue } from "./topics.js";
 export { decodeTransaction, signTransaction, type Transaction, type TransactionCall } from "./transaction.js";
 export type { ClientOptions, Freshness, ReadHeight } from "./transport.js";
+export { getNextSettlementId, listTickets, type SettlementOptions, type Ticket } from "./tickets.js";

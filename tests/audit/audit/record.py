@@ -28,6 +28,8 @@ PAY_ACTION = "pay_prize"
 CLEAR_ACTION = "clear_balance"
 WON_EVENT = "prize_won"
 PAID_EVENT = "prize_paid"
+BET_ACTION = "place_bet"
+SETTLE_ACTION = "settle_bet"
 
 
 class Kind(StrEnum):

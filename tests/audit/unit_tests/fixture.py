@@ -135,7 +135,10 @@ def create_genesis() -> Json:
     return {
         "protocol_version": 1,
         "slot": GENESIS_SLOT,
-        "producers": [{"name": "p1", "public_key": "bb"}, {"name": "p0", "public_key": "aa"}],
+        "producers": [
+            {"name": "p1", "public_key": "bb", "seed_key": "dd"},
+            {"name": "p0", "public_key": "aa", "seed_key": "cc"},
+        ],
         "parameters": {
             "min_fuel_per_us": 2_000,
             "max_fuel_per_us": 32_000,

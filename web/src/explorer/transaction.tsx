@@ -24,6 +24,7 @@ import {
   Table,
 } from "./components.js";
 import { resolveShortId } from "./short-id.js";
+import { ReceiptTickets } from "./tickets.js";
 
 const STATUS_DESCRIPTIONS = {
   pending: "This node has accepted the transaction, but it is not in a final block yet.",
@@ -190,9 +191,10 @@ function ReceiptDetails({ receipt, slotDurationUs }: { receipt: Receipt; slotDur
           <p class="note">They ran in this order, and the transaction keeps the writes of all or of none.</p>
         </Panel>
       )}
+      <ReceiptTickets receipt={receipt} />
       <ReceiptCalls receipt={receipt} />
       <div class="columns">
-        <BillingPanel receipt={receipt} />
+        {!receipt.draw && <BillingPanel receipt={receipt} />}
         <Panel title="Recorded inputs">
           <Table columns={INPUT_COLUMNS} rows={[...receipt.inputs.entries()]} />
           <p class="note">

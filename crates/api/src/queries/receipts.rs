@@ -8,7 +8,7 @@ use meterchain_models::{
 use meterchain_storage::BlockTotals;
 use meterchain_types::{
     Block, BlockEntry, CallId, DeferredCall, ErrorCode, Event, Input, LeadingCall, Name,
-    SignedHeader, SystemRequest,
+    SignedHeader, SystemRequest, Ticket,
 };
 use serde_json::value::{RawValue, to_raw_value};
 
@@ -174,6 +174,10 @@ impl<'a> ReceiptDecoder<'a> {
             sponsor: transaction.options.sponsor,
             scheduled_key: (transaction.is_scheduled()).then(|| transaction.salt.to_string()),
             incarnation: transaction.options.incarnation,
+            draw: (transaction.options.draw.as_ref()).map(|terms| models::DrawInfo {
+                ticket_id: terms.ticket_id,
+                seed: terms.seed,
+            }),
             resource_us: receipt.resource_us,
             cold_key_count: receipt.cold_key_count,
             args,
@@ -286,8 +290,12 @@ impl<'a> ReceiptDecoder<'a> {
     fn decode_events(&mut self, events: &[Event], slot: u64) -> Vec<models::Event> {
         let decode_event = |event: &Event| {
             let abi = self.find_abi(event.contract, slot);
-            let (data, data_hex) =
-                self.decode_bytes(abi.as_deref(), event.name, &event.data, Abi::write_event);
+            let (data, data_hex) = match Ticket::from_event(event) {
+                Some(ticket) => (self.describe_ticket(&ticket, slot), None),
+                None => {
+                    self.decode_bytes(abi.as_deref(), event.name, &event.data, Abi::write_event)
+                }
+            };
             let topics = abi.map_or(Vec::new(), |abi| {
                 abi.list_topics(event.name.as_str(), &event.data)
             });
@@ -302,6 +310,24 @@ impl<'a> ReceiptDecoder<'a> {
             }
         };
         events.iter().map(decode_event).collect()
+    }
+
+    /// Returns the data of the event that commits `ticket`.
+    fn describe_ticket(&mut self, ticket: &Ticket, slot: u64) -> Option<JsonText> {
+        let abi = self.find_abi(ticket.contract, slot);
+        let (args, args_hex) =
+            self.decode_bytes(abi.as_deref(), ticket.action, &ticket.args, Abi::write_args);
+        let mut data = serde_json::json!({
+            "id": ticket.id,
+            "contract": ticket.contract,
+            "action": ticket.action,
+            "args": args,
+            "max_fuel": ticket.max_fuel.to_string(),
+        });
+        if let Some(args_hex) = args_hex {
+            data["args_hex"] = args_hex.into();
+        }
+        to_raw_value(&data).ok().map(JsonText)
     }
 
     pub fn describe_error(&mut self, error_code: ErrorCode, slot: u64) -> Option<ErrorDetails> {

@@ -105,11 +105,12 @@ fn new_project_is_tested_deployed_called_and_upgraded() {
     let source = devnet.read_file("my-dice/src/lib.rs");
     devnet.write_file(
         "my-dice/src/lib.rs",
-        source.replace("Ok(roll)", "Ok(roll + 100)"),
+        source.replace("    roll\n}", "    roll + 100\n}"),
     );
     run_in_project("contract test").expect_failure("the tests of my-dice failed");
     run_in_project("contract deploy --devnet ../net").expect_success();
-    assert!(devnet.run_json(&call("player1", 3))["receipt"]["return_value"].as_u64() > Some(100));
+    let settlement = &devnet.run_json(&call("player1", 3))["settlements"][0];
+    assert!(settlement["return_value"].as_u64() > Some(100));
     let rows = &devnet.run_json("contract query --devnet net my-dice players")["rows"];
     assert_eq!(
         [&rows[0]["value"], &rows[1]["key"]],

@@ -156,9 +156,10 @@ fn marketplace_example_trades_with_sponsored_players() {
     }
 
     for (seller, price) in [("player0", 20), ("player1", 30)] {
-        let receipt = call_action(seller, "market open_chest", json!({}));
+        let result = devnet.run_json(&format_call(seller, "market open_chest", json!({})));
+        let receipt = &result["settlements"][0];
         assert!(receipt["failed_calls"].is_null(), "{receipt}");
-        let (id, item) = (&receipt["return_value"][0], &receipt["return_value"][1]);
+        let (id, item) = (&result["receipt"]["return_value"], &receipt["return_value"]);
         let (category, cost) = if item["potion"].is_null() {
             ("sword", 10)
         } else {
@@ -186,15 +187,19 @@ fn marketplace_example_trades_with_sponsored_players() {
         json!([["player1", "30"], ["player0", "20"]])
     );
 
-    // Each simulation has its own draw. All 40 miss the refund with a probability of 2^-40.
-    let simulate = format_call("player2", "market open_chest", json!({})) + " --simulate";
+    // All 40 chests miss the refund with a probability of 2^-40.
+    let amounts = json!({ "amounts": [["player2", 400]] });
+    call_action("token", "token mint", amounts);
+    let approval = json!({ "spender": "market", "amount": 450 });
+    call_action("player2", "token approve", approval);
+    let open_chest = format_call("player2", "market open_chest", json!({}));
     let refund = (0..40)
-        .map(|_| devnet.run_json(&simulate))
-        .find(|simulation| !simulation["return_value"][1]["potion"].is_null())
+        .map(|_| devnet.run_json(&open_chest)["settlements"][0].take())
+        .find(|settlement| !settlement["return_value"]["potion"].is_null())
         .unwrap();
-    assert_eq!(refund["warnings"], json!([]));
+    assert!(refund["failed_calls"].is_null(), "{refund}");
     assert_eq!(
-        refund["events"][1]["data"],
+        refund["events"][0]["data"],
         json!({ "from": "market", "to": "player2", "amount": "10" })
     );
 

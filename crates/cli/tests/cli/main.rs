@@ -12,6 +12,7 @@ mod contract_features;
 mod contract_safety;
 mod damaged_state;
 mod day_behind;
+mod deferred_draws;
 mod delegation;
 mod demo;
 mod devnet;

@@ -27,13 +27,13 @@ pub enum Error {
     CooldownActive = 2,
 }
 
-/// Rolls a die and returns it. The sender scores 6 points if it shows `number`.
+/// Commits the sender to `number`. About a block later, the chain runs `roll_die`.
 #[action]
-pub fn guess(number: u32) -> Result<u32, Error> {
+pub fn guess(number: u32) -> Result<(), Error> {
     let sender = get_direct_sender();
     let mut player = PLAYERS.get(&sender).unwrap_or_default();
 
-    // Everything that can fail comes before the draw. A later failure would cancel a loss.
+    // Everything that can fail, and any stake, belongs here. Nobody knows the roll yet.
     if !(1..=6).contains(&number) {
         return Err(Error::NumberOutOfRange);
     }
@@ -42,18 +42,25 @@ pub fn guess(number: u32) -> Result<u32, Error> {
         return Err(Error::CooldownActive);
     }
     player.next_guess_time_us = time_us + COOLDOWN_US;
-    let winning_score = player.score + 6;
-
-    // The reservation covers the rest of the action, so it cannot run out of CPU after the draw.
-    let roll = 1 + reserve_fuel(200_000).next_below(6);
-    if roll == number {
-        player.score = winning_score;
-        GuessWon {
-            player: sender,
-            score: player.score,
-        }
-        .emit();
-    }
     PLAYERS.set(&sender, &player);
-    Ok(roll)
+
+    // This transaction pays for the fuel that `roll_die` can use.
+    roll_die::call(number).defer_draw(300_000);
+    Ok(())
+}
+
+/// Rolls a die and returns it. The player who guessed scores 6 points if it shows `number`.
+#[action]
+pub fn roll_die(number: u32) -> u32 {
+    // This aborts unless the chain settles a ticket from `guess`, which it does exactly once.
+    let roll = 1 + redeem_ticket().next_below(6);
+    if roll == number {
+        let player = get_sender();
+        let score = PLAYERS.update(&player, |row| {
+            row.score += 6;
+            row.score
+        });
+        GuessWon { player, score }.emit();
+    }
+    roll
 }

@@ -1,5 +1,5 @@
-use contract::{Error, GuessWon, PLAYERS, Player, guess};
-use meterchain_sdk::Name;
+use contract::{Error, GuessWon, PLAYERS, guess, roll_die};
+use meterchain_sdk::{Name, SdkError};
 use meterchain_sdk::testing::TestChain;
 
 const ALICE: Name = Name::new("alice");
@@ -7,13 +7,19 @@ const ALICE: Name = Name::new("alice");
 #[test]
 fn correct_guess_scores() {
     let mut chain = TestChain::new();
+    chain.send_call("alice", guess::call(3)).unwrap();
     // `next_below(6)` returns 2, so the die shows 3.
-    chain.script_draws([2]);
-    let receipt = chain.send_call("alice", guess::call(3));
+    let receipt = chain.script_draws([2]).settle_ticket::<u32>();
 
     assert_eq!(receipt.get_events::<GuessWon>()[0].player, ALICE);
     assert_eq!(receipt.unwrap(), 3);
     assert_eq!(chain.get_row(&PLAYERS, &ALICE).unwrap().score, 6);
+}
+
+#[test]
+fn player_cannot_roll_without_a_guess() {
+    let receipt = TestChain::new().send_call("alice", roll_die::call(3));
+    assert!(receipt.has_error(SdkError::NotSettlement));
 }
 
 #[test]
@@ -32,13 +38,9 @@ fn second_guess_waits_for_the_cooldown() {
 #[test]
 fn overflow_rejects_the_transaction() {
     let mut chain = TestChain::new();
-    let player = Player {
-        score: u64::MAX,
-        next_guess_time_us: 0,
-    };
-    chain.set_row(&PLAYERS, &ALICE, &player);
+    chain.script_times_us([u64::MAX]);
     let receipt = chain.send_call("alice", guess::call(1));
 
     assert_eq!(receipt.error_code.unwrap(), "arithmetic_overflow");
-    assert_eq!(chain.get_row(&PLAYERS, &ALICE), Some(player));
+    assert_eq!(chain.get_row(&PLAYERS, &ALICE), None);
 }

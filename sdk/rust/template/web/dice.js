@@ -22,11 +22,13 @@ async function showOutcome(outcome) {
     status.textContent = outcome.message ?? `Not accepted: ${outcome.error_details?.name ?? outcome.error_code}`;
     return;
   }
-  const value = contract.getReturnValue(outcome, "guess");
+  // The guess is final, and the chain rolls the die about a block later.
+  status.textContent = "Rolling…";
+  const { value, receipt } = await contract.waitForSettlement(outcome, "roll_die");
   document.querySelector("#die").textContent = "⚀⚁⚂⚃⚄⚅"[value - 1];
   const link = document.createElement("a");
-  link.href = `explorer#/transactions/${outcome.id}`;
-  link.textContent = `Final at height ${outcome.height}`;
+  link.href = `explorer#/transactions/${receipt.id}`;
+  link.textContent = `Final at height ${receipt.height}`;
   status.replaceChildren(`Rolled ${value}. ${value === outcome.args.number ? "You win!" : "No luck."} `, link);
   await showScore();
 }

@@ -21,6 +21,7 @@ from audit.checker.report import Promise, Report
 from audit.checker.roles import DELEGATED_ACTIONS, RoleModel
 from audit.checker.schedule import ScheduleModel
 from audit.checker.sponsors import SponsorModel
+from audit.checker.tickets import TicketModel
 from audit.checker.window import PRECISION, WINDOW_SLOTS, Window
 from audit.record import Json
 
@@ -81,6 +82,7 @@ class ChainModel:
         self.sponsors = SponsorModel()
         self.roles = RoleModel(report, self.windows)
         self.prizes = PrizeModel(report, self.roles.paused)
+        self.tickets = TicketModel(report, self.roles.paused)
         arcade = next(contract for contract in genesis["contracts"] if contract["name"] == "arcade")
         self.balances = decode_balances(decode_entries(arcade["rows"]), BALANCE_ROW_PREFIX)
         self.headers: list[Header] = []
@@ -109,7 +111,7 @@ class ChainModel:
         banned, paused = self.roles.banned, self.roles.paused
         scopes = self.sponsors.list_scopes(banned)
         self.restrictions.append(Restrictions(frozenset(banned), frozenset(paused), scopes))
-        self.epochs.finish_block(header)
+        self.epochs.finish_block(header, self.tickets)
 
     def check_header(self, block: Block, parent: Header) -> None:
         report, header, producers = self.report, block.header, self.epochs.current.producers
@@ -138,8 +140,10 @@ class ChainModel:
         report.require(Promise.VALID_BLOCKS, is_ascending, template, subject)
 
         # A new protocol version hashes the same entries differently.
-        if header.protocol_version == parent.protocol_version and all(
-            receipt.outcome == "rejected" for _, receipt in block.entries
+        if (
+            header.protocol_version == parent.protocol_version
+            and not self.tickets.has_records()
+            and all(receipt.outcome == "rejected" for _, receipt in block.entries)
         ):
             report.coverage["blocks with only rejections"] += bool(block.entries)
             if self.schedule.is_changed:
@@ -182,14 +186,18 @@ class ChainModel:
         is_unexpired = 0 <= transaction.expiry_slot - header.slot <= MAX_LIFETIME_SLOTS
         template = "{} is outside its lifetime in slot {}"
         report.require(Promise.VALID_BLOCKS, is_unexpired, template, transaction.id, header.slot)
+        check_inputs(report, header, transaction, receipt)
+        if transaction.draw:
+            self.tickets.apply_draw_entry(header, transaction, transaction.draw, receipt)
+            return
         incarnation, template = transaction.incarnation or 0, "the incarnation of {}"
         report.require_equal(
             Promise.VALID_BLOCKS, incarnation, header.incarnation, template, transaction.id
         )
 
-        check_inputs(report, header, transaction.id, receipt)
+        self.tickets.apply_commits(header, transaction, receipt)
         check_leading_calls(report, transaction, receipt)
-        check_resources(report, header.protocol_version, transaction, receipt)
+        check_resources(report, self.epochs.current, transaction, receipt)
         unpaid_us = self.unpaid_us[get_debt_key(header, transaction)]
         check_bill(report, self.epochs.current, transaction, receipt, unpaid_us)
         self.keys.check_authorization(header, transaction)
@@ -296,6 +304,8 @@ class ChainModel:
             case "schedule_epoch" | "change_epoch":
                 reader.read_fixed(32 if transaction.action == "change_epoch" else 0)  # base
                 self.epochs.schedule_epoch(header, reader)
+            case "set_draw_keys":
+                self.epochs.record_dealing(reader)
 
     def apply_transfers(self, transaction: Transaction, receipt: Receipt) -> None:
         """Moves the coins of all calls or of none. Any other call must be a `roll`, which draws."""

@@ -62,6 +62,7 @@ def check_record(
         report.require(Promise.DURABILITY, False, template, reads[0].node, height)
     has_dump_height = record.state_dump["height"] < len(model.headers)
     report.require(Promise.DURABILITY, has_dump_height, "the final chain lacks the dump's height")
+    model.tickets.check_end(len(model.headers) - 1)
     transaction_checker.check_statuses()
     selection_checker.check_feeds()
     row_checker.check_connections()

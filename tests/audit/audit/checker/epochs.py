@@ -2,8 +2,9 @@
 
 from bisect import bisect_right
 
-from audit.checker.formats import Epoch, Header, Reader, read_epoch_settings
+from audit.checker.formats import Epoch, Header, Reader, hash_bytes, read_epoch_settings
 from audit.checker.report import Promise, Report
+from audit.checker.tickets import TicketModel
 from audit.record import Json
 
 # The first protocol version in which producers lead in the operator's order.
@@ -18,6 +19,11 @@ class EpochModel:
             producers = sorted(producers, key=lambda producer: producer["public_key"])
         names = [producer["name"] for producer in producers]
         self.current = Epoch(names, genesis["parameters"], genesis["protocol_version"])
+        self.current.producer_keys = [key["public_key"] + key["seed_key"] for key in producers]
+        # The sets of producers' keys that have draw keys.
+        self.dealt_sets = (
+            {frozenset(self.current.producer_keys)} if "draw_keys" in genesis else set()
+        )
         self.scheduled: Epoch | None = None
         self.history = [self.current]
         self.all_producers = set(names)
@@ -33,10 +39,31 @@ class EpochModel:
             reader, self.current.number + 1, is_sorted_by_key=is_sorted_by_key
         )
         self.scheduled.activation_height = max(self.scheduled.activation_height, header.height + 1)
+        if reader.offset < len(reader.data):
+            self.record_dealing(reader)
 
-    def finish_block(self, header: Header) -> None:
+    def record_dealing(self, reader: Reader) -> None:
+        """Reads the start of `DrawKeys`, which are for the current or the scheduled producers."""
+        producers_hash = reader.read_fixed(32)
+        for epoch in filter(None, (self.current, self.scheduled)):
+            keys = sorted(map(bytes.fromhex, epoch.producer_keys))
+            count = len(keys).to_bytes(4, "little")
+            if hash_bytes(b"meterchain/producers/v1", count, *keys) == producers_hash:
+                self.dealt_sets.add(frozenset(epoch.producer_keys))
+
+    def finish_block(self, header: Header, tickets: TicketModel) -> None:
         """Requires that an epoch ends exactly where and as the operator scheduled it."""
-        is_last = self.scheduled and self.scheduled.activation_height == header.height + 1
+        keys, due = frozenset(self.current.producer_keys), self.scheduled
+        if due and due.activation_height > header.height + 1:
+            due = None
+        is_postponed = tickets.finish_block(
+            header,
+            changes_keys=due is not None and frozenset(due.producer_keys) != keys,
+            has_keys=keys in self.dealt_sets,
+        )
+        is_last = due is not None and not is_postponed
+        if due and is_last:
+            due.activation_height = header.height + 1
         expected = {
             "epoch": self.current.number,
             "protocol_version": self.current.protocol_version,

@@ -19,6 +19,7 @@ ERROR_CODES = (
     "time_exceeded", "resources_exceeded", "abi_mismatch", "contract_paused",
     "role_limit_exceeded", "stale_epoch_change", "call_not_owed", "stale_account_change",
     "too_many_keys", "draw_limit_exceeded", "draw_before_last_call", "scheduled_draw",
+    "draw_keys_missing", "forbidden_in_settlement",
 )  # fmt: skip
 NOT_RUN_ERROR_CODES = ("allowance_exceeded", "abi_mismatch")
 # These can replace any result of an action.
@@ -88,6 +89,13 @@ class Call:
     args: bytes
 
 
+@dataclass(frozen=True, slots=True)
+class DrawTerms:
+    ticket_id: str
+    seed: bytes
+    max_fuel: int
+
+
 @dataclass(slots=True)
 class Transaction:
     """`contract`, `action` and `args` are those of the last call."""
@@ -104,6 +112,7 @@ class Transaction:
     size_bytes: int
     sponsor: str | None
     incarnation: int | None = None
+    draw: DrawTerms | None = None
     leading_calls: list[Call] = field(default_factory=list)
     passkey_count: int = 0
     has_invalid_assertion: bool = False
@@ -251,8 +260,34 @@ class Block:
     certificate: Certificate | None
 
 
+def read_draw_entry(reader: Reader) -> Transaction:
+    """Reads a transaction of format 4."""
+    start = reader.offset
+    reader.read_fixed(1)
+    sender, call, expiry_slot = reader.read_name(), read_call(reader), reader.read_integer()
+    terms = DrawTerms(reader.read_fixed(32).hex(), reader.read_fixed(32), reader.read_integer())
+    if reader.read_count():
+        raise FormatError(f"the transaction of format 4 at offset {start} has a signature")
+    return Transaction(
+        id=expiry_slot.to_bytes(8, "big").hex() + terms.ticket_id[16:],
+        sender=sender,
+        contract=call.contract,
+        action=call.action,
+        args=call.args,
+        max_cpu_us=0,
+        expiry_slot=expiry_slot,
+        public_keys=[],
+        has_extension=True,
+        size_bytes=reader.offset - start,
+        sponsor=None,
+        draw=terms,
+    )
+
+
 def read_signed_transaction(reader: Reader) -> Transaction:
     start = reader.offset
+    if reader.data[start : start + 1] == b"\x04":
+        return read_draw_entry(reader)
     if (version := reader.read_integer(1)) not in (1, 2, 3):
         raise FormatError(f"expected version 1 to 3 at offset {start}, got {version}")
     sender = reader.read_name()

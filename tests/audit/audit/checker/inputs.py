@@ -9,6 +9,7 @@ from audit.checker.formats import (
     hash_bytes,
 )
 from audit.checker.report import Promise, Report
+from audit.checker.tickets import compute_prepayment
 from audit.checker.window import divide_rounding_up
 
 SLOT_US = 500_000
@@ -26,7 +27,10 @@ def derive_draw(seed: bytes, transaction_id: str, draw_index: int, length: int) 
     return b"".join(hash_bytes(prefix, index.to_bytes(4, "little")) for index in indexes)[:length]
 
 
-def check_inputs(report: Report, header: Header, transaction_id: str, receipt: Receipt) -> None:
+def check_inputs(
+    report: Report, header: Header, transaction: Transaction, receipt: Receipt
+) -> None:
+    transaction_id, terms = transaction.id, transaction.draw
     block_time_us = header.slot * SLOT_US
     times_us = [block_time_us - SLOT_US, *receipt.times_us, block_time_us]
     template = "{}: slot start, recorded times and block time are not ascending: {}"
@@ -40,17 +44,19 @@ def check_inputs(report: Report, header: Header, transaction_id: str, receipt: R
         Promise.RECORDED_INPUTS, cpu_us == sorted(cpu_us), template, transaction_id, cpu_us
     )
 
+    seed, drawn_id = (terms.seed, terms.ticket_id) if terms else (header.seed, transaction_id)
     for index, draw in enumerate(receipt.draws):
-        expected = derive_draw(header.seed, transaction_id, index, len(draw))
+        expected = derive_draw(seed, drawn_id, index, len(draw))
         report.require_equal(Promise.DRAWS, draw, expected, "{}: draw {}", transaction_id, index)
 
 
-def compute_resource_us(transaction: Transaction, receipt: Receipt) -> int:
+def compute_resource_us(transaction: Transaction, receipt: Receipt, prepaid_bytes: int = 0) -> int:
     """Returns the charge for bytes, cold keys and passkeys, and the least one for compilation.
 
     The audit's contracts stay within the free amounts of the other prices of version 3.
     """
     size_bytes, key_count = transaction.size_bytes + receipt.size_bytes, receipt.cold_key_count
+    size_bytes += prepaid_bytes
     charge_ns = 32 * min(size_bytes, 1024) + 250 * max(0, size_bytes - 1024)
     charge_ns += 500 * min(key_count, 8) + 20_000 * max(0, key_count - 8)
     compilation_us = len(transaction.args) if is_deployment(transaction) else 0
@@ -66,8 +72,9 @@ def is_deployment(transaction: Transaction) -> bool:
 
 
 def check_resources(
-    report: Report, protocol_version: int, transaction: Transaction, receipt: Receipt
+    report: Report, epoch: Epoch, transaction: Transaction, receipt: Receipt
 ) -> None:
+    protocol_version = epoch.protocol_version
     is_valid = (protocol_version == 2 or not receipt.failed_calls) and (
         protocol_version >= 3 or not receipt.calls
     )
@@ -79,7 +86,8 @@ def check_resources(
         template = "{} has an extension under protocol version 1"
         report.require(Promise.VALID_BLOCKS, not has_extension, template, transaction.id)
     elif receipt.error_code not in NOT_RUN_ERROR_CODES:
-        expected_us = compute_resource_us(transaction, receipt)
+        prepaid_bytes, prepaid_us = compute_prepayment(epoch, receipt)
+        expected_us = compute_resource_us(transaction, receipt, prepaid_bytes) + prepaid_us
         if is_deployment(transaction):  # The estimated compile time is not modelled.
             expected_us = max(expected_us, receipt.resource_us)
     template = "{} with {}: resource_us"

@@ -32,6 +32,7 @@ class Promise(StrEnum):
     OWED_CALLS = "G14"
     FEEDS = "G15"
     HISTORY = "G16"
+    DEFERRED_DRAWS = "G18"
 
 
 class Report:

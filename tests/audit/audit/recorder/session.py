@@ -21,6 +21,7 @@ from audit.recorder.client import Nodes, RecordingClient
 from audit.recorder.collection import are_all_idle, collect_end_state, have_all_reached, wait_until
 from audit.recorder.game_probes import GameProbes
 from audit.recorder.history_probes import HistoryProbes
+from audit.recorder.lottery_probes import LotteryProbes, create_lottery_account
 from audit.recorder.mutable_accounts import MutableAccounts
 from audit.recorder.passkey_probes import PasskeyAccounts, PasskeyProbes
 from audit.recorder.prize_game import PrizeGame
@@ -89,6 +90,7 @@ def record_session(options: RecordingOptions, inject_faults: Callable[[], object
         mutable_accounts = MutableAccounts(devnet_directory, output_directory, prefix)
         stack.callback(mutable_accounts.close)
         game = PrizeGame(devnet_directory, output_directory, prefix)
+        lottery = create_lottery_account(devnet_directory, output_directory, prefix)
         passkey_accounts = PasskeyAccounts(devnet_directory, output_directory, prefix)
         require_progress(nodes)
         output = stack.enter_context((output_directory / EXCHANGES_FILE).open("w"))
@@ -105,6 +107,7 @@ def record_session(options: RecordingOptions, inject_faults: Callable[[], object
             + 6 * [GameProbes(probes, game).list_scenarios()]
             + 2 * [PasskeyProbes(GameProbes(probes, game), passkey_accounts).list_scenarios()]
             + 3 * [SocketProbes(probes).list_scenarios()]
+            + [LotteryProbes(GameProbes(probes, game), lottery).list_scenarios()]
             + 2 * [HistoryProbes(probes, options.earlier_ids).list_scenarios()]
         )
         clients = [

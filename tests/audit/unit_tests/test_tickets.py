@@ -1,0 +1,95 @@
+"""The model of deferred draws accepts a correct history, and reports each deviation from it."""
+
+import unittest
+from dataclasses import replace
+
+from audit.checker.formats import DrawTerms, Event, Receipt, Transaction, hash_bytes
+from audit.checker.report import Promise, Report
+from audit.checker.tickets import LIFETIME_SLOTS, MAX_FINAL_AGE_BLOCKS, TicketModel
+from audit.record import SETTLE_ACTION
+from audit.recorder.encoding import encode_integer, encode_name
+from unit_tests.fixture import create_block
+
+SIGNATURE = bytes(range(48))
+SEED = hash_bytes(b"meterchain/ticket-seed/v1", SIGNATURE)
+COMMIT = Transaction("11" * 32, "ann", "lottery", "place_bet", b"", 1, 1, [], False, 0, None)
+HEADER, NEXT_HEADER = (create_block(height, []).header for height in (1, 2))
+WINNING_RECEIPT = Receipt(None, 1, 0, 0, [], [], [b"\xff" * 8])
+
+
+def compute_ticket_id(index: int) -> str:
+    digest = hash_bytes(b"meterchain/ticket/v1", bytes.fromhex(COMMIT.id), encode_integer(index, 4))
+    return ((HEADER.slot + LIFETIME_SLOTS).to_bytes(8, "big") + digest[:24]).hex()
+
+
+class TicketModelTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.report = Report()
+        self.model = TicketModel(self.report, set())
+        call = b"".join(map(encode_name, ("ann", "lottery", SETTLE_ACTION))) + bytes(4)
+        events = [
+            Event("system", "ticket", bytes.fromhex(compute_ticket_id(index)) + call + bytes(8))
+            for index in range(2)
+        ]
+        self.model.apply_commits(HEADER, COMMIT, Receipt(None, 1, 1, 0, [], [], [], events=events))
+
+    def finish_block(self, *, changes_keys: bool = False) -> bool:
+        return self.model.finish_block(HEADER, changes_keys=changes_keys, has_keys=True)
+
+    def record_seed(self) -> None:
+        terms = DrawTerms("", SEED, 0)
+        record = replace(COMMIT, contract="system", args=encode_integer(1) + SIGNATURE, draw=terms)
+        self.model.apply_draw_entry(NEXT_HEADER, record, terms, replace(WINNING_RECEIPT, draws=[]))
+
+    def settle_ticket(
+        self, index: int, seed: bytes = SEED, receipt: Receipt = WINNING_RECEIPT
+    ) -> None:
+        terms = DrawTerms(compute_ticket_id(index), seed, 0)
+        settlement = replace(COMMIT, action=SETTLE_ACTION, draw=terms)
+        self.model.apply_draw_entry(NEXT_HEADER, settlement, terms, receipt)
+
+    def assert_violation_count(self, expected: int) -> None:
+        self.assertEqual(self.report.violation_counts[Promise.DEFERRED_DRAWS], expected)
+
+    def test_each_ticket_is_settled_once(self) -> None:
+        self.finish_block()
+        self.record_seed()
+        self.settle_ticket(0)
+        self.settle_ticket(1)
+        self.model.check_end(1 + MAX_FINAL_AGE_BLOCKS)
+        self.assert_violation_count(0)
+        self.settle_ticket(1)
+        self.assert_violation_count(1)
+        self.record_seed()
+        self.assert_violation_count(2)
+
+    def test_settlement_needs_its_turn_and_its_seed(self) -> None:
+        self.finish_block()
+        self.record_seed()
+        self.settle_ticket(1)
+        self.assert_violation_count(1)
+        self.settle_ticket(1, seed=bytes(32))
+        self.assert_violation_count(2)
+
+    def test_settlement_has_no_bill_and_no_stop(self) -> None:
+        self.finish_block()
+        self.record_seed()
+        self.settle_ticket(0, receipt=replace(WINNING_RECEIPT, cpu_us=1))
+        self.assert_violation_count(1)
+        self.settle_ticket(1, receipt=replace(WINNING_RECEIPT, error_code="time_exceeded"))
+        self.assert_violation_count(2)
+
+    def test_ticket_must_not_stay_pending(self) -> None:
+        self.model.check_end(1 + MAX_FINAL_AGE_BLOCKS)
+        self.assert_violation_count(1)
+
+    def test_held_request_takes_no_seed(self) -> None:
+        self.assertFalse(self.finish_block(changes_keys=True))
+        self.record_seed()
+        self.assert_violation_count(1)
+
+    def test_open_request_postpones_other_keys(self) -> None:
+        self.finish_block()
+        self.assertTrue(self.finish_block(changes_keys=True))
+        self.record_seed()
+        self.assertFalse(self.finish_block(changes_keys=True))
