@@ -13,7 +13,9 @@ from unit_tests.fixture import create_block
 SIGNATURE = bytes(range(48))
 SEED = hash_bytes(b"meterchain/ticket-seed/v1", SIGNATURE)
 COMMIT = Transaction("11" * 32, "ann", "lottery", "place_bet", b"", 1, 1, [], False, 0, None)
-HEADER, NEXT_HEADER = (create_block(height, []).header for height in (1, 2))
+HEADER, NEXT_HEADER = (
+    replace(create_block(height, []).header, protocol_version=5) for height in (1, 2)
+)
 WINNING_RECEIPT = Receipt(None, 1, 0, 0, [], [], [b"\xff" * 8])
 
 
@@ -78,6 +80,11 @@ class TicketModelTest(unittest.TestCase):
         self.assert_violation_count(1)
         self.settle_ticket(1, receipt=replace(WINNING_RECEIPT, error_code="time_exceeded"))
         self.assert_violation_count(2)
+
+    def test_ticket_needs_protocol_version_5(self) -> None:
+        header = replace(HEADER, protocol_version=4)
+        self.model.finish_block(header, changes_keys=False, has_keys=False)
+        self.assert_violation_count(1)
 
     def test_ticket_must_not_stay_pending(self) -> None:
         self.model.check_end(1 + MAX_FINAL_AGE_BLOCKS)

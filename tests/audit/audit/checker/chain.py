@@ -197,7 +197,7 @@ class ChainModel:
 
         self.tickets.apply_commits(header, transaction, receipt)
         check_leading_calls(report, transaction, receipt)
-        check_resources(report, self.epochs.current, transaction, receipt)
+        check_resources(report, header.protocol_version, self.epochs.current, transaction, receipt)
         unpaid_us = self.unpaid_us[get_debt_key(header, transaction)]
         check_bill(report, self.epochs.current, transaction, receipt, unpaid_us)
         self.keys.check_authorization(header, transaction)

@@ -72,9 +72,8 @@ def is_deployment(transaction: Transaction) -> bool:
 
 
 def check_resources(
-    report: Report, epoch: Epoch, transaction: Transaction, receipt: Receipt
+    report: Report, protocol_version: int, epoch: Epoch, transaction: Transaction, receipt: Receipt
 ) -> None:
-    protocol_version = epoch.protocol_version
     is_valid = (protocol_version == 2 or not receipt.failed_calls) and (
         protocol_version >= 3 or not receipt.calls
     )

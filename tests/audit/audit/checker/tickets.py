@@ -22,6 +22,7 @@ from audit.checker.report import Promise, Report
 from audit.checker.window import divide_rounding_up
 from audit.record import SETTLE_ACTION
 
+FIRST_PROTOCOL_VERSION = 5
 LIFETIME_SLOTS = 600
 ENTRY_FUEL = 8_000
 ENTRY_BYTE_FUEL = 20
@@ -139,6 +140,12 @@ class TicketModel:
 
     def finish_block(self, header: Header, *, changes_keys: bool, has_keys: bool) -> bool:
         """Returns whether a seed of the present keys is missing, which postpones their change."""
+        if header.protocol_version < FIRST_PROTOCOL_VERSION:
+            template = "block {} commits a ticket under protocol version {}"
+            details = (header.height, header.protocol_version)
+            self.report.require(
+                Promise.DEFERRED_DRAWS, not self.has_new_tickets, template, *details
+            )
         is_postponed = changes_keys and not all(self.requests.values())
         if has_keys and not changes_keys:
             self.requests = dict.fromkeys(self.requests, False)
