@@ -36,6 +36,7 @@ impl Api {
     /// Makes `block` and the state after it visible. The block must already be in the history.
     pub fn publish_final(&self, block: &FinalBlock, chain_state: &ChainState) {
         let blocks = vec![IndexedBlock::from_final(block)];
+        self.0.retained_states.offer_state(chain_state);
         (self.0.source).publish_final(blocks, chain_state.clone().into(), None);
         self.0.notify_head_change();
     }

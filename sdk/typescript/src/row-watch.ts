@@ -112,7 +112,10 @@ async function* streamUpdates(
       }
       // A recovery can interrupt the pages of a snapshot.
       if (error instanceof ApiError && error.code === "branch_abandoned") continue;
-      if (!isNodeSpecific(error)) throw error;
+      // A node of release 0.4.0 cannot list in reverse, so the rows wait for an upgraded one.
+      if (!socket && error instanceof ApiError && error.message.includes("unknown field `reverse`"))
+        transport.skipNode(transport.getCurrentNode());
+      else if (!isNodeSpecific(error)) throw error;
     }
     // Most players of a dead node are idle. Their handshakes would delay those who wait for a receipt.
     if (socket?.remoteCloseReason === "failure") await sleep(Math.random() * transport.responseTimeoutMs);

@@ -18,6 +18,7 @@ fn sdk_fragments_merge_into_one_document() {
             "open_chest",
             "open_pack",
             "raid",
+            "ranked_raid",
             "roll",
             "transfer"
         ]

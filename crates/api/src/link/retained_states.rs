@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use meterchain_chain::ChainState;
 use parking_lot::Mutex;
 
 use crate::queries::head_state::{HeadState, StateView};
@@ -31,15 +32,25 @@ impl RetainedStates {
         *shared = Arc::downgrade(&window);
         window
     }
+
+    /// Adds the state of each block, since a link that is woken once for two would miss the first.
+    /// It frees nothing, so that the caller does not wait.
+    pub fn offer_state(&self, chain_state: &ChainState) {
+        let Some(window) = self.0.lock().upgrade() else {
+            return;
+        };
+        let mut states = window.0.lock();
+        if states.len() < 2 * LATEST_STATE_COUNT + MAX_PINNED_STATE_COUNT {
+            let state = StateView::Latest(chain_state.state.clone());
+            states.insert(chain_state.header.height, (state, None));
+        }
+    }
 }
 
 impl StateWindow {
     pub fn insert_head(&self, head: &HeadState) {
         let (mut states, height) = (self.0.lock(), head.header.height);
-        if states.contains_key(&height) {
-            return;
-        }
-        states.insert(height, (head.state.clone(), None));
+        (states.entry(height)).or_insert_with(|| (head.state.clone(), None));
         let older_states = states.iter().rev().skip(LATEST_STATE_COUNT);
         let mut pinned = Vec::from_iter(older_states.map(|(height, (_, time))| (*time, *height)));
         pinned.sort_unstable_by(|left, right| right.cmp(left));

@@ -94,6 +94,7 @@ async fn serve_link(caller: Caller, socket: Socket) -> ApiResult<Infallible> {
         ids: HashSet::default(),
         selection: Selection::default(),
         next_height: None,
+        resumed_height: None,
         applied_height: 0,
         tip_height: 0,
     };
@@ -187,6 +188,8 @@ struct Session {
     selection: Selection,
     /// `None` until the gateway follows this node.
     next_height: Option<u64>,
+    /// The gateway's last block from another follower, until the first `Applied`.
+    resumed_height: Option<u64>,
     /// Of the last `Applied`.
     applied_height: u64,
     /// Of the last tip in a status.
@@ -210,6 +213,7 @@ impl Session {
                     self.selection.update_selector(selector, true);
                 }
                 self.next_height = Some(next_height);
+                self.resumed_height = next_height.checked_sub(1);
                 self.send_blocks().await?;
             }
             GatewayMessage::AddSelector(selector) => self.selection.update_selector(selector, true),
@@ -304,7 +308,19 @@ impl Session {
                 contracts: prove_reads(&head.chain_state.state, &[create_contracts_read()])?,
             };
             self.send_message(applied).await?;
-            drop(self.row_commands.send(WatchCommand::Advance(height)));
+            // Rows that start at the gateway's own block, if its state is retained, miss no change.
+            let is_recent = |resumed: &u64| {
+                (1..MAX_REPLAYED_BLOCK_COUNT).contains(&height.saturating_sub(*resumed))
+            };
+            for height in self
+                .resumed_height
+                .take()
+                .filter(is_recent)
+                .into_iter()
+                .chain([height])
+            {
+                drop(self.row_commands.send(WatchCommand::Advance(height)));
+            }
         }
         (self.send_blocks_through(delivered_height, false).await).map(drop)
     }

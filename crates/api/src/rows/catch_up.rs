@@ -6,12 +6,13 @@ use std::sync::Arc;
 use meterchain_state::PastState;
 use meterchain_types::state_key;
 use tokio::task::yield_now;
+use tokio::time::sleep;
 
 use super::feed::{Feed, Position, Update, compute_max_backlog_bytes};
 use super::query::{RowQuery, Selection};
 use super::updater::BlockState;
 use super::window::{Delta, Window, find_run};
-use crate::caller::Caller;
+use crate::caller::{Caller, OVERLOAD_RETRY_DELAY};
 use crate::context::Context;
 use crate::delivery::WakeQueue;
 use crate::error::{ApiError, ApiResult};
@@ -43,10 +44,19 @@ pub fn start_catch_up(feed: Arc<Feed>, mut loaded: Option<LoadedRows>) {
             context.connections.wait_for_room(Resource::Bytes).await;
             let job_feed = feed.clone();
             let job = move |owner: &Caller| advance_feed(&owner.context, &job_feed, loaded.clone());
-            loaded = (owner.run_subscription_read(None, job).await).unwrap_or_else(|error| {
-                feed.fail(error);
-                None
-            });
+            loaded = match owner.run_subscription_read(None, job).await {
+                Ok(loaded) => loaded,
+                Err(error) if error.body.retryable && owner.connection.is_closing() => {
+                    // Another member becomes the owner.
+                    sleep(OVERLOAD_RETRY_DELAY).await;
+                    loaded = None;
+                    continue;
+                }
+                Err(error) => {
+                    feed.fail(error);
+                    None
+                }
+            };
             wake_members(&feed).await;
             if loaded.is_none() {
                 return;
@@ -109,7 +119,11 @@ fn advance_feed(
 /// Returns the changes of `query` from `after` to `last_height`, or `None` if the client should get a
 /// snapshot instead.
 pub fn replay_changes(
-    context: &Context,
+    Caller {
+        context,
+        connection,
+        ..
+    }: &Caller,
     query: &RowQuery,
     after: Position,
     last_height: u64,
@@ -119,9 +133,7 @@ pub fn replay_changes(
         incarnation: head.get_incarnation(),
         height: last_height,
     };
-    // A follower can prove only its latest states.
-    if context.gateway.is_some()
-        || !is_near(after, end)
+    if !is_near(after, end)
         || !(context.get_node_services()?.state_store).can_cache_heights(after.height..=last_height)
     {
         return Ok(None);
@@ -135,7 +147,7 @@ pub fn replay_changes(
         return Ok(None);
     }
     let selection = Selection::new(query, layout)?;
-    let mut window = Window::read(&selection, &first.state)?;
+    let mut window = Window::read(&selection, &first.state, connection)?;
     let (mut updates, mut byte_count) = (Vec::new(), 0);
     for height in after.height + 1..=last_height {
         let Some(delta) = compute_block_delta(context, query, &selection, &window, height, None)?

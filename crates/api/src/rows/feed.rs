@@ -12,7 +12,7 @@ use slab::Slab;
 
 use super::Progress;
 use super::query::{RowQuery, Selection};
-use super::window::{Delta, Window};
+use super::window::{Delta, Window, report_closed_owner};
 use crate::caller::Caller;
 use crate::delivery::{Inbox, WakeQueue};
 use crate::error::{ApiError, ApiResult};
@@ -211,6 +211,16 @@ impl Feed {
         (state.position, state.is_current) = (state.get_position(&self.progress), is_current);
     }
 
+    /// Returns the rows in `state`, at the owner's expense.
+    pub fn scan_window(
+        &self,
+        selection: &Selection,
+        state: &impl StateReader,
+    ) -> ApiResult<Window> {
+        let owner = self.get_owner().ok_or_else(report_closed_owner)?;
+        Window::read(selection, state, &owner.connection)
+    }
+
     /// Replaces the rows with those in `state`, or pauses the feed if its index is incomplete.
     pub fn load_rows(
         &self,
@@ -219,7 +229,7 @@ impl Feed {
         state: &impl StateReader,
     ) -> ApiResult<()> {
         let (new_window, phase) = match selection.layout.is_complete {
-            true => (Window::read(selection, state)?, Phase::Ready),
+            true => (self.scan_window(selection, state)?, Phase::Ready),
             false => {
                 let error = report_incomplete_index(self.query.contract, &self.query.table);
                 (Window::default(), Phase::Paused(error))

@@ -29,8 +29,12 @@ const MAX_NOTICES_PER_MESSAGE: usize = 1_024;
 const MAX_FEW_KEY_COUNT: usize = 4;
 /// The others share this many for each block. The gateway requests the rest at its clients' expense.
 const SHARED_KEY_COUNT: usize = 4_096;
-/// Likewise for a first page that is larger than this.
-const MAX_PUSHED_PAGE_BYTES: usize = 32 << 10;
+/// Likewise, a first page up to this size is always proven,
+const MAX_SMALL_PAGE_BYTES: usize = 1 << 10;
+/// a larger one never beyond this size,
+const MAX_PAGE_BYTES: usize = 32 << 10;
+/// and those in between share this many bytes for each block.
+const SHARED_PAGE_BYTES: usize = 2 << 20;
 
 pub enum WatchCommand {
     Watch(u64, RowQuery),
@@ -53,6 +57,7 @@ pub async fn serve_watches(
         queries: HashMap::default(),
         new_numbers: Vec::new(),
         tables: HashMap::default(),
+        shared_page_bytes: 0,
     };
     let report_end = || ApiError::internal("the link has closed");
     loop {
@@ -89,6 +94,8 @@ struct LinkWatches {
     /// The queries that have had no notice under their table's present layout.
     new_numbers: Vec<u64>,
     tables: HashMap<(Name, String), WatchedTable>,
+    /// What the pages at `block` have used of [`SHARED_PAGE_BYTES`].
+    shared_page_bytes: usize,
 }
 
 struct Watch {
@@ -185,6 +192,7 @@ impl LinkWatches {
     }
 
     fn advance(&mut self, block: LinkBlock, messages: &mut Vec<Vec<u8>>) -> ApiResult<()> {
+        self.shared_page_bytes = 0;
         let parent_height = self
             .block
             .replace(block.clone())
@@ -259,7 +267,7 @@ impl LinkWatches {
                 notices.push((
                     number,
                     RowNotice::Reread,
-                    watch.read_first_page(table, block)?,
+                    watch.read_first_page(table, block, &mut self.shared_page_bytes)?,
                 ));
                 continue;
             }
@@ -317,7 +325,7 @@ impl LinkWatches {
             notices.push((
                 number,
                 RowNotice::Reread,
-                watch.read_first_page(table, block)?,
+                watch.read_first_page(table, block, &mut self.shared_page_bytes)?,
             ));
         }
         Ok(notices)
@@ -330,6 +338,7 @@ impl Watch {
         &mut self,
         table: &WatchedTable,
         block: &LinkBlock,
+        shared_page_bytes: &mut usize,
     ) -> ApiResult<Vec<StateRead>> {
         let mut reads = table.layout_reads.clone();
         let Some(selection) = &self.selection else {
@@ -341,7 +350,9 @@ impl Watch {
             .iter()
             .map(|(key, value)| key.len() + value.len())
             .sum();
-        if byte_count <= MAX_PUSHED_PAGE_BYTES {
+        let is_small = byte_count <= MAX_SMALL_PAGE_BYTES;
+        if is_small || byte_count <= MAX_PAGE_BYTES.min(SHARED_PAGE_BYTES - *shared_page_bytes) {
+            *shared_page_bytes += if is_small { 0 } else { byte_count };
             reads.push(StateRead::from_scan(order, &selection.prefix, None, limit));
         }
         let is_full = page.len() == selection.limit;

@@ -16,7 +16,6 @@ use super::catch_up::wake_members;
 use super::feed::{Feed, Position};
 use super::query::{Selection, TableLayout};
 use super::wake_sockets;
-use super::window::Window;
 use crate::caller::{Caller, OVERLOAD_RETRY_DELAY};
 use crate::context::Context;
 use crate::delivery::WakeQueue;
@@ -276,7 +275,7 @@ impl RemoteFeed {
         let previous =
             (self.selection.lock().clone()).filter(|selection| selection.layout == layout);
         if let Some(selection) = previous.filter(|_| layout.is_complete && !has_gap) {
-            let window = Window::read(&selection, state)?;
+            let window = self.feed.scan_window(&selection, state)?;
             let delta = self.feed.read_window().compute_difference(window);
             return self
                 .feed

@@ -211,10 +211,9 @@ async fn read_changes(
     after: Position,
     last_height: u64,
 ) -> Option<Vec<Update>> {
-    let (context, flow) = (
-        caller.context.clone(),
-        Flow::new(caller.client, "replay", caller.connection.id),
-    );
-    let read = move || replay_changes(&context, &query, after, last_height);
-    caller.context.reads.run_job(flow, read).await.ok()?
+    // A gateway has no past states, and its follower can prove only the latest.
+    let context = Some(caller.context.clone()).filter(|context| context.gateway.is_none())?;
+    let flow = Flow::new(caller.client, "replay", caller.connection.id);
+    let read = move || replay_changes(&caller, &query, after, last_height);
+    context.reads.run_job(flow, read).await.ok()?
 }

@@ -3,12 +3,14 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::ops::{Deref, Range};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use meterchain_state::{ChangeSet, ScanOrder, StateReader};
 
 use super::query::{Selection, check_row_limits};
-use crate::error::ApiResult;
+use crate::error::{ApiError, ApiResult};
+use crate::limits::{Connection, Resource};
 
 /// A scan checks the limits after this many rows.
 pub const SCAN_PAGE_ROW_COUNT: usize = 256;
@@ -28,10 +30,21 @@ pub struct Window {
 pub struct Delta(BTreeMap<Box<[u8]>, Option<Box<[u8]>>>);
 
 impl Window {
-    pub fn read(selection: &Selection, state: &impl StateReader) -> ApiResult<Self> {
-        let mut window = Self::default();
+    /// The rows count against `payer` while they are read, and its eviction ends the read.
+    pub fn read(
+        selection: &Selection,
+        state: &impl StateReader,
+        payer: &Arc<Connection>,
+    ) -> ApiResult<Self> {
+        let (mut window, mut lease) = (Self::default(), payer.acquire_lease(Resource::Bytes, 0));
         scan_rows(selection, state, None, selection.limit, |key, value| {
             window.set_row(key.into(), Some(selection.encode_row(key, value)));
+            if window.rows.len() % SCAN_PAGE_ROW_COUNT == 0 {
+                lease.raise_amount(window.byte_count);
+                if payer.is_closing() {
+                    return Err(report_closed_owner());
+                }
+            }
             window.check_limits()
         })?;
         Ok(window)
@@ -176,6 +189,10 @@ impl Delta {
         text.push(b']');
         text
     }
+}
+
+pub fn report_closed_owner() -> ApiError {
+    ApiError::rate_limited("the connection that pays for these rows has closed")
 }
 
 /// Leaves the array `removed` open.

@@ -5,7 +5,7 @@ use meterchain_state::{MultiProof, StateRead};
 use meterchain_types::Rules;
 use serde_json::json;
 
-use crate::gateway_fixture::{Relay, run_gateway_test};
+use crate::gateway_fixture::{Relay, run_gateway_test, wait_until};
 use crate::row_client::Rows;
 use crate::row_model::RowModel;
 use crate::row_subscriptions::check_index_pause;
@@ -21,7 +21,8 @@ fn count_messages(relay: &Relay, is_counted: impl Fn(&GatewayMessage) -> bool) -
 
 #[test]
 fn subscribers_match_the_model_across_reconnections_and_a_failover() {
-    for seed in 0..2 {
+    // The standby has the state before 2 missed blocks, but not before 5.
+    for (seed, missed_block_count) in [(0, 2), (1, 5)] {
         run_gateway_test(Rules::V5, async |mut fixture| {
             fixture.follower.prepare_scores();
             let gateway = fixture.start_ready_gateway().await;
@@ -33,19 +34,27 @@ fn subscribers_match_the_model_across_reconnections_and_a_failover() {
             for round in 0..60 {
                 // The follower does not prove so many keys unasked.
                 let is_large = round % 17 == 5;
-                if is_large || round == 30 {
+                if is_large || (round == 30 && missed_block_count > 2) {
                     model.allow_snapshots();
                 }
                 if round == 30 {
                     gateway.relays[0].set_filter(|_| false);
-                    model.finalize_block(&mut fixture.follower, 0);
+                    for _ in 1..missed_block_count {
+                        model.finalize_block(&mut fixture.follower, 0);
+                    }
                 }
                 let height =
                     model.finalize_block(&mut fixture.follower, if is_large { 5_000 } else { 0 });
-                if round == 30 {
-                    while idle_socket.receive_message("rows").await["is_snapshot"] != true {}
-                }
-                idle_socket.wait_until_position(height).await;
+                wait_until(async || {
+                    idle_socket.send_json(json!({ "type": "get_status" })).await;
+                    let mut message = idle_socket.receive_any_message().await;
+                    while message["type"] == "rows" && missed_block_count > 2 {
+                        message = idle_socket.receive_any_message().await;
+                    }
+                    assert_eq!(message["type"], "status");
+                    message["subscriptions"][0]["next_height"] == height + 1
+                })
+                .await;
                 model.step_watchers(&gateway.server, false).await;
             }
             assert_eq!(gateway.get_follower(1).await["is_active"], true);
@@ -137,5 +146,37 @@ fn index_is_paused_while_it_is_built() {
             socket.receive_message("unsubscribed").await["error"]["code"],
             "not_found"
         );
+    });
+}
+
+#[test]
+fn blocks_that_become_final_together_keep_their_own_changes() {
+    run_gateway_test(Rules::V5, async |mut fixture| {
+        fixture.follower.prepare_scores();
+        let gateway = fixture.start_ready_gateway().await;
+        let (mut socket, mut rows) = (gateway.server.subscribe_rows(json!({})).await, Rows::new());
+        socket.receive_rows(&mut rows).await;
+        let follower = &mut fixture.follower;
+        for round in 0..10 {
+            let blocks = [0, 1].map(|index| {
+                follower.write_scores([((0, index), Some(round))]);
+                let block = follower.chain.append_final_block(&[]);
+                follower
+                    .history
+                    .append_final(std::slice::from_ref(&block))
+                    .unwrap();
+                follower
+                    .state_store
+                    .finalize(&block.block.header, &follower.chain.head.state);
+                (block, follower.chain.head.clone())
+            });
+            (blocks.iter()).for_each(|(block, state)| follower.api.publish_final(block, state));
+            for (block, _) in blocks {
+                assert_eq!(
+                    socket.receive_rows(&mut rows).await,
+                    (block.block.header.height, false)
+                );
+            }
+        }
     });
 }

@@ -111,11 +111,6 @@ impl SocketClient {
     pub async fn receive_rows(&mut self, rows: &mut Rows) -> (u64, bool) {
         apply_update(&self.receive_message("rows").await, rows)
     }
-
-    /// Returns once the only subscription has reached `height`, without another message.
-    pub async fn wait_until_position(&mut self, height: u64) {
-        while self.get_status().await["subscriptions"][0]["next_height"] != height + 1 {}
-    }
 }
 
 /// Returns the height of `update` and whether it is a snapshot. Each of its items must be a change.

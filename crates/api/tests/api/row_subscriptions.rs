@@ -1,11 +1,13 @@
 //! Row subscriptions give the rows at one height, and then exactly each block's changes.
 
+use futures::StreamExt;
+use meterchain_api::ApiConfig;
 use serde_json::json;
 
 use crate::incarnations::recover_chain;
 use crate::row_client::{Rows, create_table, encode_key};
 use crate::row_model::RowModel;
-use crate::server::{TestServer, run_test};
+use crate::server::{TestServer, create_config, run_test, run_with_config};
 
 #[test]
 fn subscribers_get_each_change_once_across_reconnections() {
@@ -237,5 +239,29 @@ fn invalid_query_ends_only_its_subscription_and_names_the_cause() {
                 "{reply}"
             );
         }
+    });
+}
+
+#[test]
+fn rows_count_against_the_memory_of_one_subscriber() {
+    let config = ApiConfig {
+        max_buffered_bytes: 5 << 20,
+        ..create_config()
+    };
+    run_with_config(config, async |mut server| {
+        server.prepare_scores();
+        server.finalize_scores((0..100_000).map(|number| ((0, number), Some(0))));
+        // Each has about 1 MiB.
+        let (mut sockets, mut rows) = (Vec::new(), Rows::new());
+        for _ in 0..10 {
+            let socket = sockets.push_mut(server.subscribe_rows(json!({ "limit": 5_000 })).await);
+            socket.receive_rows(&mut rows).await;
+        }
+        let mut whole_table = server.open_socket("").await;
+        whole_table.request_rows(1, json!({})).await;
+        while let Some(Ok(_)) = whole_table.stream.next().await {}
+        let height = server.finalize_scores([((0, 0), Some(1))]);
+        let last_socket = sockets.last_mut().unwrap();
+        assert_eq!(last_socket.receive_rows(&mut rows).await, (height, false));
     });
 }
