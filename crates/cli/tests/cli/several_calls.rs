@@ -105,7 +105,7 @@ fn session_key_and_offer_list_their_calls() {
 
 #[test]
 fn passkey_signs_and_finds_its_account() {
-    let devnet = TestDevnet::start("--producers 1 --accounts 2");
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --gateways 1 --accounts 2");
     let run = |command: &str| devnet.run_command(&format!("{command} --devnet net"));
     let passkey = SoftwarePasskey::derive("phone");
     let key = format!("hex:{}", passkey.public_key());
@@ -123,7 +123,7 @@ fn passkey_signs_and_finds_its_account() {
         "ann\nplayer1\n"
     );
 
-    let client = Client::new([devnet.get_url("p0")]).unwrap();
+    let client = Client::new([devnet.get_url("g0")]).unwrap();
     let result: TransactionResult = RUNTIME.block_on(async {
         let status = client.select_node().await.unwrap();
         let transaction = Transaction {
@@ -144,15 +144,17 @@ fn passkey_signs_and_finds_its_account() {
             .remove(0)
     });
     assert_eq!(result.receipt.unwrap()["outcome"], "executed");
-    let page = devnet.get_json(
-        "p0",
-        &format!(
-            "/v1/keys/{}/accounts?cursor=ann&proof=true",
-            passkey.public_key()
-        ),
-    );
-    assert_eq!(
-        (&page["accounts"], &page["proofs"][0]["value"]),
-        (&json!(["player1"]), &json!(""))
-    );
+    for node_name in ["p0", "g0"] {
+        let page = devnet.get_json(
+            node_name,
+            &format!(
+                "/v1/keys/{}/accounts?cursor=ann&proof=true",
+                passkey.public_key()
+            ),
+        );
+        assert_eq!(
+            (&page["accounts"], &page["proofs"][0]["value"]),
+            (&json!(["player1"]), &json!(""))
+        );
+    }
 }
