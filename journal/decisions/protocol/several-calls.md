@@ -49,7 +49,8 @@ reservation would let one contract set another's limit.
 Eight calls take 30 µs and 566 bytes, where eight transactions take 80 µs and 1,920 bytes. The resource charge jumps because
 only a transaction's first eight cold keys are cheap.
 
-A single call, with `execution_cost MIX 1` before and after commit 1939c773, alternately. That commit also has the scopes and the passkeys. The difference is below the noise.
+A single call, with `execution_cost MIX 1` before and after commit 1939c773, alternately. That commit also has the scopes and the passkeys. The runs vary by 25%, so they
+cannot exclude a small difference. The machine has no instruction counter, and the example crashes under Valgrind.
 
 | µs | Before | After |
 |---|---|---|
