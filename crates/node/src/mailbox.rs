@@ -196,6 +196,9 @@ impl Application for LedgerMailbox {
             Event::Notarized { epoch, view, .. } => {
                 self.views.record_notarization(Round { epoch, view })
             }
+            Event::Nullified { epoch, view } => {
+                self.views.record_nullification(Round { epoch, view })
+            }
             Event::Finalized(certificate) => {
                 self.views.record_certificate(&certificate);
                 if let Some(network) = &self.relay {

@@ -19,24 +19,28 @@ use crate::wire::Round;
 const SPECULATION_TIMEOUT_NS: u64 = 250_000_000;
 /// A replay polls about ten times per transaction, and the status is read once in this many polls.
 const POLLS_PER_CHECK: u32 = 16;
-const MAX_ENDORSED_ROUND_COUNT: usize = 64;
+const MAX_OUTCOME_COUNT: usize = 64;
 
 /// The progress of consensus as of the last message sent to the ledger. Clones share it.
 #[derive(Clone, Default)]
 pub(crate) struct ViewTracker(Arc<Mutex<Views>>);
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Endorsement {
-    /// A quorum has received the block, which can be invalid or take minutes to replay.
-    Notarized,
-    Final,
+/// What quorums have voted for in one round.
+#[derive(Clone, Copy, Default)]
+struct Outcome {
+    /// A notarized block can be invalid, or take minutes to replay.
+    is_notarized: bool,
+    is_nullified: bool,
+    is_final: bool,
 }
 
 #[derive(Default)]
 struct Views {
     entered: Round,
     /// The latest rounds with a quorum's votes.
-    endorsed: BTreeMap<Round, Endorsement>,
+    outcomes: BTreeMap<Round, Outcome>,
+    /// The round of the highest certificate.
+    final_round: Round,
     /// The round of this node's latest build, and whether it is over.
     build: Option<(Round, Arc<AtomicBool>)>,
     /// Whether a build has advanced since `step_count` was last read. Many threads set it.
@@ -54,22 +58,31 @@ impl ViewTracker {
     }
 
     pub fn record_notarization(&self, round: Round) {
-        self.record_endorsement(round, Endorsement::Notarized);
+        self.update_outcome(round, |outcome| outcome.is_notarized = true);
     }
 
-    fn record_endorsement(&self, round: Round, endorsement: Endorsement) {
-        let endorsed = &mut self.0.lock().endorsed;
-        let known = endorsed.entry(round).or_insert(endorsement);
-        *known = endorsement.max(*known);
-        if endorsed.len() > MAX_ENDORSED_ROUND_COUNT {
-            endorsed.pop_first();
-        }
+    pub fn record_nullification(&self, round: Round) {
+        self.update_outcome(round, |outcome| outcome.is_nullified = true);
     }
 
     pub fn record_certificate(&self, certificate: &Certificate) {
         for view in [certificate.parent_view, certificate.view] {
             let epoch = certificate.epoch;
-            self.record_endorsement(Round { epoch, view }, Endorsement::Final);
+            self.record_finality(Round { epoch, view });
+        }
+    }
+
+    fn record_finality(&self, round: Round) {
+        self.update_outcome(round, |outcome| outcome.is_final = true);
+        let final_round = &mut self.0.lock().final_round;
+        *final_round = round.max(*final_round);
+    }
+
+    fn update_outcome(&self, round: Round, update: impl FnOnce(&mut Outcome)) {
+        let outcomes = &mut self.0.lock().outcomes;
+        update(outcomes.entry(round).or_default());
+        if outcomes.len() > MAX_OUTCOME_COUNT {
+            outcomes.pop_first();
         }
     }
 
@@ -117,10 +130,12 @@ impl ViewTracker {
     fn is_abandoned(&self, round: Round, elapsed_ns: u64) -> bool {
         let views = self.0.lock();
         let is_long = elapsed_ns > SPECULATION_TIMEOUT_NS;
-        match views.endorsed.get(&round) {
-            Some(Endorsement::Final) => false,
-            Some(Endorsement::Notarized) => round < views.entered && is_long,
-            None => round < views.entered || round > views.entered && is_long,
+        match views.outcomes.get(&round).copied().unwrap_or_default() {
+            outcome if outcome.is_final => false,
+            outcome if outcome.is_notarized => {
+                is_long && (outcome.is_nullified || round < views.final_round)
+            }
+            _ => round < views.entered || round > views.entered && is_long,
         }
     }
 }
@@ -142,16 +157,19 @@ mod tests {
     }
 
     #[test]
-    fn long_replay_runs_only_until_its_view_is_over_unless_its_block_is_final() {
+    fn long_replay_runs_only_while_its_block_is_final_current_or_unskippable() {
         let (tracker, create_round) = (ViewTracker::default(), |view| Round { epoch: 0, view });
-        tracker.record_endorsement(create_round(1), Endorsement::Final);
-        for view in [1, 2, 6] {
+        tracker.record_finality(create_round(2));
+        for view in [1, 2, 3, 4, 8] {
             tracker.record_notarization(create_round(view));
         }
-        tracker.record_entry(create_round(4));
-        for (elapsed_ns, expected_views) in [(0, vec![3]), (u64::MAX, vec![2, 3, 5])] {
+        for view in [2, 4, 5] {
+            tracker.record_nullification(create_round(view));
+        }
+        tracker.record_entry(create_round(6));
+        for (elapsed_ns, expected_views) in [(0, vec![5]), (u64::MAX, vec![1, 4, 5, 7])] {
             let views =
-                (1..=6).filter(|view| tracker.is_abandoned(create_round(*view), elapsed_ns));
+                (1..=8).filter(|view| tracker.is_abandoned(create_round(*view), elapsed_ns));
             assert_eq!(Vec::from_iter(views), expected_views);
         }
     }

@@ -479,8 +479,7 @@ impl ForkChoice {
         tasks.min_by_key(|task| Round::of_header(&task.block.header))
     }
 
-    /// Returns the awaited blocks that an honest producer has replayed. A notarization shows that only
-    /// once a quorum has left its view without a nullification.
+    /// Returns the awaited blocks that an honest producer has replayed. A notarization does not show that.
     fn list_endorsed_ids(&self, turn: Option<&ViewContext>) -> impl Iterator<Item = Hash> {
         let queried = (self.queries.iter()).filter_map(|query| match &query.question {
             QueryKind::Verify(view) => Some(view.parent_id),
@@ -488,26 +487,28 @@ impl ForkChoice {
             QueryKind::IsEpochBoundary => Some(query.block_id),
         });
         let certified = (self.certificates.values()).map(|certificate| certificate.block_id);
-        let entered_round = self.get_entered_round();
-        let passed = (self.rounds.list_unskippable())
-            .filter_map(move |(id, round)| (round < entered_round).then_some(id));
         queried
             .chain(certified)
-            .chain(passed)
             .chain(turn.map(|view| view.parent_id))
     }
 
-    /// Returns the blocks that wait for this node's vote in a view that has not ended, with its round.
+    /// Returns the blocks that wait for this node's vote in a view that has not ended or that no leader can skip, with its round.
     /// The engine does not ask about one whose parent has no verdict, which only its stream or its
     /// notarization shows.
     fn list_open_blocks(&self) -> impl Iterator<Item = (Hash, Round)> {
         let entered_round = self.get_entered_round();
         let queried = (self.queries.iter())
             .filter_map(|query| Some((query.block_id, query.round()?)))
-            .chain(self.rounds.list_unskippable())
-            .filter(move |(_, round)| *round >= entered_round);
+            .filter(move |(_, round)| *round >= entered_round)
+            .chain(self.list_unskippable_blocks());
         let streamed = self.rounds.get_streamed_header(entered_round);
         queried.chain(streamed.map(|header| (header.parent_id, entered_round)))
+    }
+
+    /// Returns the notarized blocks that neither a nullification nor a later certificate has passed.
+    fn list_unskippable_blocks(&self) -> impl Iterator<Item = (Hash, Round)> {
+        let certified_round = self.certificates.keys().next_back().copied();
+        (self.rounds.list_unskippable()).filter(move |(_, round)| Some(*round) > certified_round)
     }
 
     fn list_awaited_blocks(
@@ -526,7 +527,7 @@ impl ForkChoice {
             };
             (view.parent_id, round)
         });
-        (queried.chain(certified).chain(parent)).chain(self.rounds.list_unskippable())
+        (queried.chain(certified).chain(parent)).chain(self.list_unskippable_blocks())
     }
 
     fn get_final_round(&self) -> Round {

@@ -401,9 +401,7 @@ fn cancelled_replay_of_a_notarized_block_resumes_only_for_the_view_of_a_child() 
 fn cancelled_replay_resumes_for_a_notarization_that_no_leader_can_skip() {
     let branch = build_branch(0, 1);
     let block = &branch[0].0.block;
-    // The notarized view, the nullified one, and the round with which the replay may end.
-    for (notarized_view, nullified_view, expected) in [(1, 2, None), (2, 1, Some(create_round(2)))]
-    {
+    for (notarized_view, nullified_view) in [(1, 2), (2, 1)] {
         let mut fork_choice = create_fork_choice(&[]);
         fork_choice.add_block(block.clone(), false).unwrap();
         fork_choice.record_cancelled_replay(&block.id());
@@ -411,9 +409,14 @@ fn cancelled_replay_resumes_for_a_notarization_that_no_leader_can_skip() {
         fork_choice.record_entry(create_round(nullified_view + 1));
         assert!(fork_choice.find_replay_task(None).is_none());
         fork_choice.record_notarization(create_round(notarized_view), block.id());
-        assert_eq!(
-            fork_choice.find_replay_task(None).unwrap().awaiting_round,
-            expected
+        let task = fork_choice.find_replay_task(None).unwrap();
+        assert_eq!(task.awaiting_round, Some(create_round(notarized_view)));
+        let certificate = get_certificate(&build_branch(1, 3), 2);
+        assert!(
+            fork_choice
+                .add_certificate(certificate, |_| Ok(None))
+                .is_ok()
         );
+        assert!(fork_choice.find_replay_task(None).is_none());
     }
 }
