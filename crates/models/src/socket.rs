@@ -78,6 +78,10 @@ pub struct SocketRequest {
     pub body: Option<String>,
 }
 
+/// HTTP headers, by their lowercase names.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ResponseHeaders(pub BTreeMap<String, String>);
+
 /// The response to a `request`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SocketResponse {
@@ -85,8 +89,8 @@ pub struct SocketResponse {
     pub request: u32,
     /// The HTTP status.
     pub status: u16,
-    /// The headers, by their lowercase names.
-    pub headers: BTreeMap<String, String>,
+    /// The headers.
+    pub headers: ResponseHeaders,
     /// The JSON text.
     pub body: String,
 }

@@ -1049,6 +1049,10 @@ export interface components {
           /** @description Random bytes in hex. */
           value: string;
         };
+    /** @description HTTP headers, by their lowercase names. */
+    ResponseHeaders: {
+      [key: string]: string;
+    };
     /** @description The operator's rights that another account may use. */
     Role: {
       /** Format: int32 */
@@ -1326,10 +1330,8 @@ export interface components {
       | {
           /** @description The JSON text. */
           body: string;
-          /** @description The headers, by their lowercase names. */
-          headers: {
-            [key: string]: string;
-          };
+          /** @description The headers. */
+          headers: components["schemas"]["ResponseHeaders"];
           /**
            * Format: int32
            * @description The request's number.
@@ -1417,10 +1419,8 @@ export interface components {
     SocketResponse: {
       /** @description The JSON text. */
       body: string;
-      /** @description The headers, by their lowercase names. */
-      headers: {
-        [key: string]: string;
-      };
+      /** @description The headers. */
+      headers: components["schemas"]["ResponseHeaders"];
       /**
        * Format: int32
        * @description The request's number.

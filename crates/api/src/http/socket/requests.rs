@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::body::{Body, HttpBody, to_bytes};
 use axum::http::{Method, Request};
 use axum::response::{IntoResponse, Response};
-use meterchain_models::{ServerMessage, SocketRequest, SocketResponse};
+use meterchain_models::{ResponseHeaders, ServerMessage, SocketRequest, SocketResponse};
 use parking_lot::Mutex;
 
 use super::channel::Channel;
@@ -109,7 +109,7 @@ async fn convert_response(request: u32, response: Response) -> ApiResult<SocketR
     Ok(SocketResponse {
         request,
         status: parts.status.as_u16(),
-        headers: headers.collect(),
+        headers: ResponseHeaders(headers.collect()),
         body: String::from_utf8(bytes.into()).map_err(|_| create_error())?,
     })
 }
