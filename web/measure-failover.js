@@ -1,4 +1,4 @@
-// Measures what the failure of a follower costs its players, each with a client of their own, over TLS:
+// Measures what the failure of a follower or a gateway costs its players, each with a client of their own, over TLS:
 //   npm run measure-failover -- --fault kill --players 7500 --interval-ms 15000
 // It needs openssl, and the binary that METERCHAIN names.
 
@@ -14,7 +14,6 @@ import { parseArgs } from "node:util";
 import { Client } from "@meterchain/client";
 import { WebSocket } from "ws";
 
-const FOLLOWER_NAMES = ["f0", "f1", "f2"];
 const INITIAL_BALANCE = 10n ** 12n;
 /** Moves that start this long before the fault, or later, count as affected. */
 const AFFECTED_WINDOW_MS = 600;
@@ -29,8 +28,10 @@ const { values: options } = parseArgs({
     processes: { type: "string", default: "4" },
     "interval-ms": { type: "string", default: "2000" },
     "http-only": { type: "boolean", default: false },
+    gateways: { type: "boolean", default: false },
   },
 });
+const NODE_NAMES = options.gateways ? ["g0", "g1", "g2"] : ["f0", "f1", "f2"];
 const intervalMs = Number(options["interval-ms"]);
 const CERTIFICATE_PATH = process.env.NODE_EXTRA_CA_CERTS;
 /** A TLS context for each connection would make these processes the bottleneck. */
@@ -92,33 +93,34 @@ async function measureFault(directory) {
   /** @type {(command: string) => string} */
   const controlNodes = (command) => runProgram(binary, `devnet ${command} --dir .`);
   /** @type {() => { name: string, api_port: number, pid: number }[]} */
-  const listFollowers = () => {
+  const listNodes = () => {
     /** @type {unknown} */
     const status = JSON.parse(controlNodes("status --json"));
-    return /** @type {{ nodes: ReturnType<typeof listFollowers> }} */ (status).nodes.filter(({ name }) =>
-      FOLLOWER_NAMES.includes(name),
+    return /** @type {{ nodes: ReturnType<typeof listNodes> }} */ (status).nodes.filter(({ name }) =>
+      NODE_NAMES.includes(name),
     );
   };
 
-  controlNodes(`up --detach --producers 4 --followers 3 --worker-threads 2 --accounts ${options.players}`);
+  const roles = options.gateways ? "--followers 2 --gateways 3" : "--followers 3";
+  controlNodes(`up --detach --producers 4 ${roles} --worker-threads 2 --accounts ${options.players}`);
   try {
     runProgram(
       "openssl",
       "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=devnet -addext subjectAltName=IP:127.0.0.1 -keyout tls.key -out tls.crt",
     );
-    for (const name of FOLLOWER_NAMES) {
+    for (const name of NODE_NAMES) {
       const path = join(directory, "nodes", name, "config.toml");
       const settings = `[api]\ntls_certificate_file = "${directory}/tls.crt"\ntls_key_file = "${directory}/tls.key"`;
       writeFileSync(path, readFileSync(path, "utf8").replace("[api]", settings));
     }
-    for (const verb of ["kill", "start"]) controlNodes(`${verb} ${FOLLOWER_NAMES.join(" ")}`);
+    for (const verb of ["kill", "start"]) controlNodes(`${verb} ${NODE_NAMES.join(" ")}`);
     await sleep(3_000);
-    const followers = listFollowers();
+    const nodes = listNodes();
 
     // Each player connects in the first interval.
     const connectedTime = Date.now() + intervalMs + 2_000;
     const scheduledTime = connectedTime + 3_000 + Math.random() * 500;
-    const urls = followers.map(({ api_port }) => `https://127.0.0.1:${api_port}`);
+    const urls = nodes.map(({ api_port }) => `https://127.0.0.1:${api_port}`);
     const workers = Array.from({ length: processCount }, (_, index) => {
       const JOB = JSON.stringify({ index, urls, endTime: scheduledTime + 4_000 });
       const env = { ...process.env, JOB, NODE_EXTRA_CA_CERTS: join(directory, "tls.crt") };
@@ -126,8 +128,8 @@ async function measureFault(directory) {
     });
     await sleep(scheduledTime - Date.now());
     const faultTime = Date.now();
-    if (options.fault === "drain") process.kill(followers[0]?.pid ?? NaN, "SIGTERM");
-    else controlNodes(`${options.fault} f0`);
+    if (options.fault === "drain") process.kill(nodes[0]?.pid ?? NaN, "SIGTERM");
+    else controlNodes(`${options.fault} ${String(NODE_NAMES[0])}`);
 
     const messages = /** @type {[PlayerRecord[]][]} */ (await Promise.all(workers));
     const records = messages.flatMap(([workerRecords]) => workerRecords);

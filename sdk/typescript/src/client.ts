@@ -446,6 +446,7 @@ export class Client {
    */
   async signAction(signer: Signer, action: Action, options: SendOptions = {}): Promise<SignedTransaction> {
     checkSendOptions(options);
+    this.setSigner(signer);
     if (action.keyChange) action = await this.#bindKeyChange(signer, action);
     const { transaction } = await this.#planner.requestPlan(createCall(signer, action, options));
     const { chain_id } = await this.#planner.getCachedChain();
@@ -461,6 +462,7 @@ export class Client {
    */
   async sendAction(signer: Signer, action: Action, options: SendOptions = {}): Promise<Receipt> {
     checkSendOptions(options);
+    this.setSigner(signer);
     return this.#outbox.runCall(
       createIntent(signer, action),
       async () => (await this.#planner.getCachedChain()).chain_id,
@@ -516,6 +518,14 @@ export class Client {
     } finally {
       this.#runningCalls.delete(call);
     }
+  }
+
+  /**
+   * Gives the client the limits of `signer`'s account, which a flood from the same address does not reach. It needs a
+   * key without a prompt. {@link sendAction} and {@link signAction} do this, so only earlier reads need it.
+   */
+  setSigner(signer: Signer): void {
+    this.#transport.sockets.setSigner(signer);
   }
 
   /** Submits `transaction`, and returns its final receipt if it was executed. Calling it again is safe. */

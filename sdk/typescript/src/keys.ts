@@ -27,6 +27,8 @@ export type KeySignature = Uint8Array | Assertion;
 export interface SigningKey {
   /** Hex. */
   readonly publicKey: string;
+  /** If false, the client also uses the key to authenticate its WebSockets. */
+  readonly needsPrompt?: boolean;
   signMessage(message: Uint8Array): KeySignature | Promise<KeySignature>;
 }
 
@@ -39,6 +41,7 @@ export interface Signer {
 export class SecretKey implements SigningKey {
   readonly #seed: Uint8Array;
   readonly publicKey: string;
+  readonly needsPrompt = false;
 
   private constructor(seed: Uint8Array) {
     this.#seed = seed;

@@ -1,5 +1,7 @@
 /** Keeps one WebSocket to any node, and tells the client when to use HTTP instead. */
 
+import { type Credential, findCredential } from "./authentication.js";
+import type { Signer } from "./keys.js";
 import type { NodeUrl } from "./node-url.js";
 import { NodeSocket, type WebSocketConstructor } from "./socket.js";
 import { raceTimeout, sleep } from "./timers.js";
@@ -27,6 +29,7 @@ export class SocketConnector {
   readonly #WebSocket: WebSocketConstructor | null | undefined;
   readonly #idleTimeoutMs: number;
   #socket: NodeSocket | undefined;
+  #credential: Credential | undefined;
   #connecting: Promise<void> | undefined;
   /** The failed connections and rounds of handshakes since the latest result or block. */
   #failureCount = 0;
@@ -58,6 +61,18 @@ export class SocketConnector {
         () => (this.#connecting = undefined),
       );
     return this.#socket;
+  }
+
+  /** Authenticates later sockets as `signer`, and the open one unless it has an account. */
+  setSigner(signer: Signer): void {
+    this.#credential = findCredential(signer) ?? this.#credential;
+    void this.#socket?.authenticateAccount(this.#credential);
+  }
+
+  /** Returns a connection to `node` that has the limits of an account, if there can be one. */
+  async getAuthenticatedSocket(node: NodeUrl): Promise<NodeSocket | undefined> {
+    const socket = this.#credential && (await this.getSocket());
+    return socket?.node === node && socket.hasCredential ? socket : undefined;
   }
 
   closeSocket(): void {
@@ -134,6 +149,8 @@ export class SocketConnector {
       chainId !== undefined &&
       this.#transport.acceptChainId(chainId) &&
       this.#transport.acceptIncarnation(socket.incarnation);
+    // A node that is full, or whose limit the address exceeds, accepts no other message first.
+    if (isOnBranch && !this.#socket) await socket.authenticateAccount(this.#credential);
     if (!isOnBranch || socket.isClosed || this.#socket) {
       socket.close();
       return;

@@ -1,5 +1,6 @@
 /** One WebSocket connection to one node; see `docs/reference/websocket.md`. */
 
+import { answerChallenge, type Credential } from "./authentication.js";
 import { ApiError, MeterchainError } from "./errors.js";
 import type { BlockSummary, ErrorBody, NodeResult } from "./models.js";
 import type { NodeUrl, QueryParameters } from "./node-url.js";
@@ -43,6 +44,8 @@ type ServerMessage =
       chain_id: string;
       /** Release 0.4.0 omits it. */
       incarnation?: number;
+      /** Only in the first message, and not from release 0.4.0. */
+      challenge?: string;
       height: number;
       age_ms: number;
       is_connected: boolean;
@@ -54,6 +57,8 @@ type ServerMessage =
   | ({ type: "rows"; subscription: number } & RowUpdate)
   | { type: "rows_paused"; subscription: number; error: ErrorBody }
   | { type: "unsubscribed"; subscription: number; error?: ErrorBody }
+  | { type: "authenticated"; error?: ErrorBody }
+  | { type: "response"; request: number; status: number; headers: Record<string, string>; body: string }
   | { type: "closing"; error: ErrorBody };
 
 export type SubscriptionItem = BlockSummary | Progress;
@@ -92,12 +97,17 @@ export class NodeSocket {
   readonly #options: SocketOptions;
   readonly #resultListeners = new Set<{ id: string; notify: (result?: NodeResult) => void }>();
   readonly #subscriptions = new Map<number, Subscription>();
+  readonly #responseListeners = new Map<number, (response?: Response) => void>();
   readonly #startTime = performance.now();
   #resolveOpening: (chainId: string | undefined) => void = () => undefined;
   /** An upper bound of the link's round trip. */
   #handshakeMs: number | undefined;
   #minimumHeight = 0;
   #subscriptionCount = 0;
+  #requestCount = 0;
+  #challenge: { chainId: string; challenge: string } | undefined;
+  /** What the socket has authenticated with, unless the node has rejected it. */
+  #credential: Credential | undefined;
   #closeError: MeterchainError | undefined;
   #cancelTimer: (() => void) | undefined;
   #probeTime = Infinity;
@@ -127,6 +137,38 @@ export class NodeSocket {
   requireHeight(height: number): void {
     if (height > this.#minimumHeight && !this.isClosed) this.#sendJson({ type: "set_min_height", height });
     this.#minimumHeight = Math.max(this.#minimumHeight, height);
+  }
+
+  get hasCredential(): boolean {
+    return this.#credential !== undefined;
+  }
+
+  /** Resolves once the proof is sent. The node checks it before any later message depends on it. */
+  async authenticateAccount(credential: Credential | undefined): Promise<void> {
+    if (!credential || !this.#challenge || this.#credential) return;
+    this.#credential = credential;
+    try {
+      const message = await answerChallenge(credential, this.#challenge.chainId, this.#challenge.challenge);
+      if (!this.isClosed) this.#sendJson(message);
+    } catch {
+      // The call that passed the signer reports its failure.
+      this.#credential = undefined;
+    }
+  }
+
+  /** Sends an HTTP request within the account's limits. Returns undefined if `signal` aborts or the connection fails. */
+  sendRequest(path: string, body: string | undefined, signal: AbortSignal): Promise<Response | undefined> {
+    if (this.isClosed || signal.aborted) return Promise.resolve(undefined);
+    const request = ++this.#requestCount;
+    return new Promise((resolve) => {
+      const notify = (response?: Response) => {
+        this.#responseListeners.delete(request);
+        resolve(response);
+      };
+      this.#responseListeners.set(request, notify);
+      signal.addEventListener("abort", () => notify());
+      this.#sendJson({ type: "request", request, path, body });
+    });
   }
 
   /** Sends a transaction. Returns its result, or undefined after `timeoutMs`. Throws if the connection fails. */
@@ -213,6 +255,7 @@ export class NodeSocket {
     this.#resolveOpening(undefined);
     this.#options.onClose(error);
     for (const { notify } of this.#resultListeners) notify();
+    for (const notify of this.#responseListeners.values()) notify();
     for (const number of this.#subscriptions.keys())
       this.#endSubscription(number, { error: this.#closeError });
   }
@@ -252,6 +295,10 @@ export class NodeSocket {
       // Without an error, the node has sent the last block of the range.
       if (!message.error) this.#queueItem(message.subscription, { next_height: Number.MAX_SAFE_INTEGER });
       this.#endSubscription(message.subscription, { error: message.error && new ApiError(message.error) });
+    } else if (message.type === "authenticated") {
+      if (message.error) this.#credential = undefined;
+    } else if (message.type === "response") {
+      this.#responseListeners.get(message.request)?.(new Response(message.body, message));
     } else if (message.type === "closing") {
       this.remoteCloseReason = message.error.code === "draining" ? "drain" : "dismissal";
       // The node may have admitted a transaction before, so its reason is only the cause.
@@ -261,6 +308,7 @@ export class NodeSocket {
 
   #receiveStatus({
     chain_id,
+    challenge,
     incarnation,
     height,
     age_ms,
@@ -273,6 +321,7 @@ export class NodeSocket {
     for (const position of subscriptions) this.#queueItem(position.subscription, position);
     if (this.#handshakeMs === undefined) {
       this.#handshakeMs = performance.now() - this.#startTime;
+      if (challenge) this.#challenge = { chainId: chain_id, challenge };
       this.#resolveOpening(chain_id);
     } else if (this.#expectsMessage()) {
       // A node that is cut off still answers, but its latest block gets older.

@@ -13,6 +13,7 @@ import { sleep, startTimer } from "./timers.js";
 
 const MIN_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 2_000;
+const TOO_MANY_REQUESTS = 429;
 const NODE_SPECIFIC_CODES = [
   "unreachable",
   "wrong_chain",
@@ -321,6 +322,27 @@ export class Transport {
     return { body, freshness, freshnessError: findFreshnessError(node, freshness, requiredHeight) };
   }
 
+  /** Repeats on the WebSocket what the node refuses because of the others at the client's address. */
+  async #fetchResponse(
+    node: NodeUrl,
+    url: URL,
+    body: string | undefined,
+    signal: AbortSignal,
+  ): Promise<Response> {
+    const response = await this.#fetch(url, {
+      // Without a Content-Type of JSON, a browser sends no preflight request to another origin.
+      ...(body === undefined ? {} : { method: "POST", body }),
+      // After the Back button, a browser would answer from its cache, whatever the age.
+      cache: "no-store",
+      headers: node.getHeaders(),
+      signal,
+    });
+    const path = url.href.slice(node.href.length - 1);
+    if (response.status !== TOO_MANY_REQUESTS || path.startsWith("/v1/stream")) return response;
+    const socket = await this.sockets.getAuthenticatedSocket(node);
+    return (await socket?.sendRequest(path, body, signal)) ?? response;
+  }
+
   /** Yields the response body. The timeout applies to each wait for data, not to the consumer's time. */
   async *streamText(
     node: NodeUrl,
@@ -329,8 +351,7 @@ export class Transport {
   ): AsyncGenerator<string> {
     signal?.throwIfAborted();
     const url = node.createRequestUrl(path, query);
-    // Without a Content-Type of JSON, a browser sends no preflight request to another origin.
-    const init = body === undefined ? {} : { method: "POST", body: formatJson(body) };
+    const text = body === undefined ? undefined : formatJson(body);
     const controller = new AbortController();
     const abortRequest = () => {
       controller.abort();
@@ -340,15 +361,7 @@ export class Transport {
 
     signal?.addEventListener("abort", abortRequest);
     try {
-      const response = await applyTimeout(
-        // After the Back button, a browser would answer from its cache, whatever the age.
-        this.#fetch(url, {
-          ...init,
-          cache: "no-store",
-          headers: node.getHeaders(),
-          signal: controller.signal,
-        }),
-      );
+      const response = await applyTimeout(this.#fetchResponse(node, url, text, controller.signal));
       this.#checkBranch(node, response.headers);
       onHeaders?.(response.headers);
       if (!response.ok || !response.body) throw await applyTimeout(readError(response));
