@@ -21,6 +21,7 @@ pub(crate) struct DeliveryReport {
     pub delivery_count: u64,
     pub repeated_count: u64,
     pub gap_count: u64,
+    pub snapshot_count: u64,
     pub delivery_ms: Percentiles,
 }
 
@@ -30,11 +31,14 @@ pub(crate) struct DeliverySamples {
     /// Deliveries of a block that the subscription had already passed.
     pub repeated_count: u64,
     pub gap_count: u64,
+    /// Snapshots of rows that came in place of their changes.
+    pub snapshot_count: u64,
 }
 merge_fields!(DeliverySamples {
     delays,
     repeated_count,
-    gap_count
+    gap_count,
+    snapshot_count
 });
 
 impl DeliverySamples {
@@ -49,6 +53,7 @@ impl DeliverySamples {
             delivery_count,
             repeated_count: self.repeated_count,
             gap_count: self.gap_count,
+            snapshot_count: self.snapshot_count,
             delivery_ms: self.delays.compute_percentiles(delivery_count),
         }
     }

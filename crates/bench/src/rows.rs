@@ -87,8 +87,7 @@ pub(crate) struct RowRecorder {
 }
 
 impl RowRecorder {
-    /// Counts a gap for a change that another socket got and this one skipped, and for a snapshot
-    /// that replaces changes.
+    /// Counts a gap for a change that another socket got and this one skipped.
     pub fn record_update(
         &mut self,
         (index, template): (usize, &RowTemplate),
@@ -100,7 +99,8 @@ impl RowRecorder {
             return;
         }
         let is_new = message.height > previous.height;
-        let mut has_gap = message.is_snapshot;
+        let mut has_gap = false;
+        self.samples.snapshot_count += u64::from(message.is_snapshot);
         if !message.is_snapshot {
             self.samples.record_delivery(finality_time, is_new);
             if template.is_shared() && is_new {
@@ -128,7 +128,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn gap_is_a_skipped_change_of_a_shared_row_or_a_later_snapshot() {
+    fn gap_is_a_skipped_change_of_a_shared_row_that_no_snapshot_covers() {
         let (mut recorder, template) = (RowRecorder::default(), "arcade/bosses/0".parse().unwrap());
         let gap_counts = [(1, 3, false), (3, 5, false), (1, 5, false), (5, 9, true)].map(
             |(previous_height, height, is_snapshot)| {
@@ -145,6 +145,7 @@ mod tests {
                 recorder.samples.gap_count
             },
         );
-        assert_eq!(gap_counts, [0, 0, 1, 2]);
+        assert_eq!(gap_counts, [0, 0, 1, 1]);
+        assert_eq!(recorder.samples.snapshot_count, 1);
     }
 }
