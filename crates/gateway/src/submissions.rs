@@ -12,7 +12,7 @@ use meterchain_api::link::{Admission, MinHeights, Reply, Request};
 use meterchain_types::SignedTransaction;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::error::LinkError;
 use crate::shared::{CALL_TIMEOUT, Session, Shared};
@@ -69,15 +69,20 @@ impl SubmissionQueue {
 }
 
 pub async fn send_batches(shared: &Arc<Shared>) -> Infallible {
+    let mut next_time = Instant::now();
     loop {
         shared.submissions.signal.notified().await;
+        // A timer after each batch would wake the thread once more, mostly for nothing.
+        if Instant::now() < next_time {
+            sleep_until(next_time).await;
+        }
+        next_time = Instant::now() + BATCH_INTERVAL;
         let queue = std::mem::take(&mut *shared.submissions.batches.lock());
         for (min_heights, batches) in queue {
             for batch in batches {
                 tokio::spawn(send_batch(shared.clone(), batch, min_heights));
             }
         }
-        sleep(BATCH_INTERVAL).await;
     }
 }
 
