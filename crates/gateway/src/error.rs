@@ -14,6 +14,10 @@ pub enum Violation {
     Header(#[from] HeaderError),
     #[error("block {0} is of an abandoned incarnation")]
     Abandoned(u64),
+    #[error("block {0} is outside the epoch that it names")]
+    WrongEpoch(u64),
+    #[error("block {0} conflicts with another certified block")]
+    Conflict(u64),
     #[error("block {0} is not the child of the preceding block")]
     BrokenLink(u64),
     #[error("the entries of block {0} do not match its receipts_hash")]

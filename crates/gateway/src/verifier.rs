@@ -20,7 +20,8 @@ const CACHED_HEADER_COUNT: NonZeroUsize = NonZeroUsize::new(4_096).unwrap();
 pub struct Verifier {
     chain_id: Hash,
     pub lineage: Lineage,
-    epochs: Mutex<BTreeMap<u64, Arc<EpochConfig>>>,
+    /// Each epoch with the height of its first block.
+    epochs: Mutex<BTreeMap<u64, (Arc<EpochConfig>, u64)>>,
     /// Final headers by height. Each certificate is checked once, whichever follower sends it.
     headers: Mutex<LruCache<u64, Arc<SignedHeader>>>,
 }
@@ -31,7 +32,7 @@ impl Verifier {
         Self {
             chain_id: anchor.chain_id,
             lineage,
-            epochs: Mutex::new(BTreeMap::from([(epoch.epoch, epoch)])),
+            epochs: Mutex::new(BTreeMap::from([(epoch.epoch, (epoch, 0))])),
             headers: Mutex::new(LruCache::new(CACHED_HEADER_COUNT)),
         }
     }
@@ -41,7 +42,12 @@ impl Verifier {
     }
 
     fn get_epoch(&self, epoch: u64) -> Result<Arc<EpochConfig>, LinkError> {
-        (self.epochs.lock().get(&epoch).cloned()).ok_or(LinkError::UnknownEpoch(epoch))
+        (self
+            .epochs
+            .lock()
+            .get(&epoch)
+            .map(|(config, _)| config.clone()))
+        .ok_or(LinkError::UnknownEpoch(epoch))
     }
 
     /// Returns the epoch that governs the child of the verified `header`.
@@ -73,7 +79,10 @@ impl Verifier {
         if self.lineage.excludes_header(header) {
             return Err(Violation::Abandoned(header.height).into());
         }
-        let epoch = self.get_epoch(certified.epoch)?;
+        let epoch = self.get_epoch(header.epoch)?;
+        if certified.epoch != header.epoch {
+            return Err(Violation::WrongEpoch(header.height).into());
+        }
         verify_header(
             &self.chain_id,
             &epoch,
@@ -81,10 +90,32 @@ impl Verifier {
             Some(&finality.certificate),
         )
         .map_err(Violation::Header)?;
-        if let Some(next_epoch) = &header.next_epoch {
-            (self.epochs.lock()).insert(next_epoch.epoch, next_epoch.clone());
+        self.record_header(header).map_err(LinkError::from)
+    }
+
+    /// Keeps a certified `header`, unless it contradicts what is known. A quorum of retired keys can
+    /// certify anything, but neither extend its epoch nor choose another successor.
+    fn record_header(&self, header: &Arc<SignedHeader>) -> Result<(), Violation> {
+        let (mut epochs, mut headers) = (self.epochs.lock(), self.headers.lock());
+        let (next_number, next_height) = (header.epoch + 1, header.height.saturating_add(1));
+        let boundary = (header.next_epoch.clone()).map(|next_epoch| (next_epoch, next_height));
+        let is_in_epoch = (epochs.get(&header.epoch))
+            .is_some_and(|(_, first_height)| *first_height <= header.height)
+            && epochs.get(&next_number).is_none_or(|next| match &boundary {
+                Some(boundary) => boundary == next,
+                None => next_height < next.1,
+            });
+        if !is_in_epoch {
+            return Err(Violation::WrongEpoch(header.height));
         }
-        self.headers.lock().put(header.height, header.clone());
+        if headers
+            .peek(&header.height)
+            .is_some_and(|known| known.id() != header.id())
+        {
+            return Err(Violation::Conflict(header.height));
+        }
+        epochs.extend(boundary.map(|boundary| (next_number, boundary)));
+        headers.put(header.height, header.clone());
         Ok(())
     }
 

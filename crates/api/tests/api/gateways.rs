@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use meterchain_api::link::{Finding, FollowerMessage, GatewayMessage, Reply, Request};
+use meterchain_api::link::{Finality, Finding, FollowerMessage, GatewayMessage, Reply, Request};
 use meterchain_crypto::derive_devnet_key;
 use meterchain_state::MultiProof;
 use meterchain_storage::SignedLineage;
-use meterchain_types::{Lineage, Rules, SignedTransaction, decode, encode};
+use meterchain_types::{
+    Lineage, Rules, SignedTransaction, SystemAction, compute_epoch_base, decode, encode,
+};
 use serde_json::json;
 
 use crate::gateway_fixture::{Fixture, Relay, run_gateway_test, wait_until};
@@ -487,6 +489,63 @@ fn gateway_follows_only_a_signed_recovery_and_then_refuses_the_old_incarnation()
         });
         fixture.follower.finalize_block(&[]);
         gateway.wait_for_error("abandoned incarnation").await;
+    });
+}
+
+#[test]
+fn retired_quorum_cannot_extend_its_epoch() {
+    run_gateway_test(Rules::V5, async |mut fixture| {
+        let gateway = fixture.start_ready_gateway().await;
+        let (mut retired, epoch) = (
+            fixture.follower.chain.clone(),
+            fixture.follower.chain.head.epoch.clone(),
+        );
+        let action = SystemAction::ChangeEpoch {
+            base: compute_epoch_base(
+                epoch.protocol_version,
+                &epoch.producers,
+                &epoch.parameters,
+                None,
+            ),
+            activation_height: 0,
+            protocol_version: epoch.protocol_version,
+            producers: epoch.producers.clone(),
+            parameters: epoch.parameters.clone(),
+            draw_keys: None,
+        };
+        let change =
+            retired.sign_transaction(retired.create_system_transaction("operator", &action));
+        let receipt = fixture.follower.finalize_block(&[change]).block.entries[0]
+            .receipt
+            .clone();
+        assert_eq!(receipt.error_code, None);
+        while fixture.follower.chain.head.header.epoch == 0 {
+            fixture.follower.finalize_block(&[]);
+        }
+        fixture.wait_for_gateway(&gateway).await;
+        let height = fixture.follower.chain.head.header.height;
+        let forged = (1..=height)
+            .map(|_| retired.append_final_block(&[]))
+            .last()
+            .unwrap();
+        assert_eq!(
+            (forged.block.header.height, forged.block.header.epoch),
+            (height + 1, 0)
+        );
+        gateway.relays[0].set_filter(move |message| {
+            if let FollowerMessage::Status(status) = message {
+                let certificate = forged.certificate.clone().unwrap();
+                status.tip = Some((
+                    forged.block.header.clone(),
+                    Finality {
+                        descendants: Vec::new(),
+                        certificate,
+                    },
+                ));
+            }
+            true
+        });
+        gateway.wait_for_error("outside the epoch").await;
     });
 }
 
