@@ -48,6 +48,8 @@ struct WatchedTransaction {
     /// The calls of `watch_transaction` that have not been withdrawn.
     request_count: u64,
     needs_lookup: bool,
+    /// On a gateway: whether blocks were skipped that the lookup in progress may not have searched.
+    is_lookup_outdated: bool,
     /// On a gateway: whether its follower has the transaction in its mempool.
     is_pending: bool,
     _lease: Lease,
@@ -87,6 +89,7 @@ impl TransactionTracker {
             WatchedTransaction {
                 request_count: 0,
                 needs_lookup: false,
+                is_lookup_outdated: false,
                 is_pending: false,
                 _lease: (caller.connection).acquire_wait_lease(RESULT_BYTES, is_admitted),
             }
@@ -188,7 +191,11 @@ impl TransactionTracker {
             if let Some(watched) = self.watched.get_mut(&id) {
                 (watched.needs_lookup, watched.is_pending) = (false, is_pending);
                 // A notice that arrived during the lookup was dropped.
-                self.notices.push_back(Notice::Search(id));
+                self.notices
+                    .push_back(match std::mem::take(&mut watched.is_lookup_outdated) {
+                        true => Notice::Lookup(id),
+                        false => Notice::Search(id),
+                    });
             }
         }
         output.decisions.reverse();
@@ -207,10 +214,13 @@ impl TransactionTracker {
             }
             let notice = self.notices.pop_front()?;
             let id = notice.get_id();
-            let Some(watched) = (self.watched.get_mut(&id)).filter(|entry| !entry.needs_lookup)
-            else {
+            let Some(watched) = self.watched.get_mut(&id) else {
                 continue;
             };
+            if watched.needs_lookup {
+                watched.is_lookup_outdated |= matches!(notice, Notice::Lookup(_));
+                continue;
+            }
             let search = match notice {
                 Notice::Final(stored) => {
                     let head = context.source.get_head();
