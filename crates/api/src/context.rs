@@ -115,10 +115,11 @@ impl Context {
             record_refusal: services.record_refusal.clone(),
             is_devnet: services.is_devnet,
         };
-        Self {
-            gateway: Some(services),
-            ..Self::new(config, common, head.into())
-        }
+        let mut context = Self::new(config, common, head.into());
+        // There is no replay to protect, and a starved read would hold up its followers' messages.
+        context.reads.has_low_priority = false;
+        context.gateway = Some(services);
+        context
     }
 
     fn new(config: ApiConfig, common: CommonServices, chain_state: HeadState) -> Self {

@@ -32,10 +32,6 @@ impl BlockQueue {
     pub fn get_height(&self) -> u64 {
         self.last_header.as_ref().map_or(0, |header| header.height)
     }
-
-    pub fn count_unapplied_blocks(&self) -> usize {
-        self.unapplied.len()
-    }
 }
 
 /// Takes the messages of one session. Those that arrive after it was replaced have no effect.

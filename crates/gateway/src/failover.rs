@@ -2,17 +2,24 @@
 
 use std::time::{Duration, Instant};
 
+use crate::link::Arrivals;
+
 /// Six heartbeats.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
 /// How long a standby may have a block that the active follower has not sent. It exceeds the
 /// difference between two regions.
 const LAG_TIMEOUT: Duration = Duration::from_millis(600);
 /// An active follower is this many blocks behind in applying them before it counts as lagging.
-const MAX_UNAPPLIED_BLOCK_COUNT: usize = 6;
-/// A preferred follower must work for this long before the gateway returns to it. The time doubles
-/// with each of its failures, and starts over after the longest one has passed without any.
-const MIN_HOLD_DOWN: Duration = Duration::from_secs(2);
-const MAX_HOLD_DOWN: Duration = Duration::from_secs(256);
+const MAX_UNAPPLIED_BLOCK_COUNT: u64 = 6;
+/// A successor takes over all interests, and keeps its open session for this long whatever it does.
+/// The time doubles with each failover that follows another, because that one has not helped.
+const MIN_TENURE: Duration = Duration::from_secs(2);
+const MAX_TENURE: Duration = Duration::from_secs(32);
+/// A preferred follower must work for this long before the gateway moves to it.
+const SETTLING_TIME: Duration = Duration::from_secs(2);
+/// The same after it has failed as the active one. The time doubles with each further failure.
+const MIN_HOLD_DOWN: Duration = Duration::from_secs(30);
+const MAX_HOLD_DOWN: Duration = Duration::from_secs(480);
 
 /// One follower at one moment.
 #[derive(Clone, Copy)]
@@ -27,10 +34,10 @@ pub struct Candidate {
 /// The gateway at one moment.
 #[derive(Clone, Copy)]
 pub struct Position {
+    /// The last block that it has verified.
     pub height: u64,
-    pub unapplied_block_count: usize,
-    /// Whether the active follower's session is open.
-    pub has_session: bool,
+    /// Those of the active follower, if its session is open.
+    pub arrivals: Option<Arrivals>,
 }
 
 #[derive(Clone, Default)]
@@ -44,6 +51,8 @@ struct History {
 
 pub struct Failover {
     active: Option<usize>,
+    /// The time and the tenure of the last failover.
+    last_failover: Option<(Instant, Duration)>,
     histories: Vec<History>,
 }
 
@@ -51,6 +60,7 @@ impl Failover {
     pub fn new(follower_count: usize) -> Self {
         Self {
             active: None,
+            last_failover: None,
             histories: vec![History::default(); follower_count],
         }
     }
@@ -62,14 +72,22 @@ impl Failover {
         position: Position,
         now: Instant,
     ) -> Option<usize> {
+        // Blocks that wait for the gateway itself are not the follower's lag.
+        let arrivals = position.arrivals.unwrap_or_default();
+        let arrived_height = position.height.max(arrivals.block_height);
         for (history, candidate) in self.histories.iter_mut().zip(candidates) {
             let is_healthy = candidate.is_usable && candidate.is_current;
             history.healthy_since = is_healthy.then(|| history.healthy_since.unwrap_or(now));
-            let lead = history.lead.filter(|(height, _)| *height > position.height);
-            history.lead = (is_healthy && candidate.height > position.height)
+            let lead = history.lead.filter(|(height, _)| *height > arrived_height);
+            history.lead = (is_healthy && candidate.height > arrived_height)
                 .then(|| lead.unwrap_or((candidate.height, now)));
         }
-        let active = self.active.filter(|_| position.has_session);
+        let active = self.active.filter(|_| position.arrivals.is_some());
+        if active.is_some()
+            && (self.last_failover).is_some_and(|(time, tenure)| now - time < tenure)
+        {
+            return None;
+        }
         // An earlier block than the gateway's could lack a transaction that a client asks for.
         let find = |condition: &dyn Fn(usize, &History) -> bool| {
             (0..candidates.len()).find(|index| {
@@ -82,7 +100,11 @@ impl Failover {
         let healthy = find(&|_, history| history.healthy_since.is_some());
         let replacement = match active.map(|index| candidates[index]) {
             Some(candidate) if candidate.is_usable => {
-                let is_slow = position.unapplied_block_count > MAX_UNAPPLIED_BLOCK_COUNT;
+                let is_slow = arrivals.applied_height > 0
+                    && arrivals
+                        .block_height
+                        .saturating_sub(arrivals.applied_height)
+                        > MAX_UNAPPLIED_BLOCK_COUNT;
                 let has_lead = |history: &History| {
                     history
                         .lead
@@ -96,7 +118,10 @@ impl Failover {
             _ => healthy.or(find(&|_, _| true)),
         };
         if let Some((index, _)) = self.active.zip(replacement) {
-            self.histories[index].record_failure(now);
+            let history = &mut self.histories[index];
+            history.healthy_since = None;
+            extend_backoff(&mut history.last_failure, now, MIN_HOLD_DOWN, MAX_HOLD_DOWN);
+            extend_backoff(&mut self.last_failover, now, MIN_TENURE, MAX_TENURE);
         }
         let selected = replacement.or_else(|| {
             let is_preferred = |index| active.is_some_and(|active| index < active);
@@ -118,17 +143,24 @@ impl History {
     fn is_settled(&self, now: Instant) -> bool {
         let hold_down = self
             .last_failure
-            .map_or(MIN_HOLD_DOWN, |(_, hold_down)| hold_down);
+            .map_or(SETTLING_TIME, |(_, hold_down)| hold_down);
         self.healthy_since
             .is_some_and(|time| now - time >= hold_down)
     }
+}
 
-    fn record_failure(&mut self, now: Instant) {
-        let recent = (self.last_failure).filter(|(time, _)| now - *time < 2 * MAX_HOLD_DOWN);
-        let hold_down = recent.map_or(MIN_HOLD_DOWN, |(_, hold_down)| hold_down);
-        self.last_failure = Some((now, (2 * hold_down).min(MAX_HOLD_DOWN)));
-        self.healthy_since = None;
-    }
+/// Records an event at `now`. Its duration is twice the previous one's, or `min` after a long pause.
+fn extend_backoff(
+    last: &mut Option<(Instant, Duration)>,
+    now: Instant,
+    min: Duration,
+    max: Duration,
+) {
+    let recent = last.filter(|(time, _)| now - *time < 2 * max);
+    *last = Some((
+        now,
+        recent.map_or(min, |(_, duration)| (2 * duration).min(max)),
+    ));
 }
 
 #[cfg(test)]
@@ -154,8 +186,7 @@ mod tests {
                 }; 2],
                 position: Position {
                     height: 10,
-                    unapplied_block_count: 0,
-                    has_session: true,
+                    arrivals: Some(Arrivals::default()),
                 },
                 now: Instant::now(),
             };
@@ -175,7 +206,13 @@ mod tests {
         let failures: [fn(&mut Fixture); 3] = [
             |fixture| fixture.candidates[0].is_usable = false,
             |fixture| fixture.candidates[0].is_current = false,
-            |fixture| fixture.position.unapplied_block_count = 7,
+            |fixture| {
+                fixture.position.arrivals = Some(Arrivals {
+                    block_height: 10,
+                    applied_height: 3,
+                    ..Arrivals::default()
+                })
+            },
         ];
         for inject_failure in failures {
             let mut fixture = Fixture::new();
@@ -203,6 +240,34 @@ mod tests {
     }
 
     #[test]
+    fn follower_is_not_blamed_for_blocks_that_the_gateway_has_not_handled() {
+        let mut fixture = Fixture::new();
+        fixture.candidates[1].height = 20;
+        fixture.position.arrivals = Some(Arrivals {
+            block_height: 20,
+            applied_height: 20,
+            ..Arrivals::default()
+        });
+        assert_eq!(
+            (fixture.advance_time(0), fixture.advance_time(10_000)),
+            (None, None)
+        );
+    }
+
+    #[test]
+    fn failovers_that_do_not_help_become_rare_but_a_closed_session_is_replaced_at_once() {
+        let mut fixture = Fixture::new();
+        fixture
+            .candidates
+            .iter_mut()
+            .for_each(|candidate| candidate.height = 20);
+        let failover_count = (0..1_200).filter_map(|_| fixture.advance_time(50)).count();
+        assert_eq!(failover_count, 5);
+        fixture.position.arrivals = None;
+        assert!(fixture.advance_time(0).is_some());
+    }
+
+    #[test]
     fn standby_behind_the_gateway_is_not_selected() {
         let mut fixture = Fixture::new();
         (
@@ -217,7 +282,7 @@ mod tests {
     #[test]
     fn return_to_the_preferred_follower_takes_longer_after_each_failure() {
         let mut fixture = Fixture::new();
-        for hold_down_ms in [4_000, 8_000, 16_000] {
+        for hold_down_ms in [30_000, 60_000, 120_000] {
             fixture.candidates[0].is_usable = false;
             assert_eq!(fixture.advance_time(0), Some(1));
             fixture.candidates[0].is_usable = true;

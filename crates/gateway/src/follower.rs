@@ -24,7 +24,8 @@ use crate::verifier::is_provable;
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 /// A follower that has sent invalid data is not contacted for this long.
 const BAN_DURATION: Duration = Duration::from_secs(60);
-const INPUT_QUEUE_LENGTH: usize = 64;
+/// Many seconds of messages, so that the socket is read while their handling lags.
+const INPUT_QUEUE_LENGTH: usize = 4_096;
 
 /// Returns only a verified lineage with a later recovery than the gateway's.
 pub async fn connect_follower(shared: &Arc<Shared>, api: &Api, index: usize) -> Arc<SignedLineage> {
@@ -274,7 +275,7 @@ pub fn find_obstacle(shared: &Shared, view: &FollowerView) -> Option<String> {
     };
     let incarnation = shared.verifier.lineage.get_current().number;
     Some(match &view.tip {
-        _ if session.feed.get_silence() >= SILENCE_TIMEOUT => "it is silent".to_owned(),
+        _ if session.get_silence() >= SILENCE_TIMEOUT => "it is silent".to_owned(),
         _ if status.is_draining => "it is shutting down".to_owned(),
         _ if status.incarnation != incarnation => {
             format!(

@@ -35,7 +35,16 @@ pub struct Link {
     /// `None` once the connection has ended.
     calls: Mutex<Option<Calls>>,
     next_number: AtomicU64,
-    receive_time: Mutex<Instant>,
+    pub arrivals: Mutex<Arrivals>,
+}
+
+/// What has come out of the socket, however far its handling lags. None of it is verified yet.
+#[derive(Clone, Copy, Default)]
+pub struct Arrivals {
+    /// The gateway's own time since the last message.
+    pub silence: Duration,
+    pub block_height: u64,
+    pub applied_height: u64,
 }
 
 /// The socket of a [`Link`]. Dropping it fails the link's calls.
@@ -71,7 +80,7 @@ impl Link {
             output,
             calls: Mutex::new(Some(Calls::default())),
             next_number: AtomicU64::new(0),
-            receive_time: Mutex::new(Instant::now()),
+            arrivals: Mutex::default(),
         });
         let connection = Connection {
             link: link.clone(),
@@ -100,9 +109,16 @@ impl Link {
             Ok(reply.map_err(ApiError::from)?)
         }
     }
+}
 
-    pub fn get_silence(&self) -> Duration {
-        self.receive_time.lock().elapsed()
+impl Arrivals {
+    fn record_message(&mut self, message: &FollowerMessage) {
+        self.silence = Duration::ZERO;
+        match message {
+            FollowerMessage::Block { block, .. } => self.block_height = block.block.header.height,
+            FollowerMessage::Applied { height, .. } => self.applied_height = *height,
+            _ => {}
+        }
     }
 }
 
@@ -132,8 +148,10 @@ impl Connection {
                 let Some(Ok(Message::Binary(bytes))) = message else {
                     return Err(LinkError::closed("it has closed the connection"));
                 };
-                *link.receive_time.lock() = Instant::now();
-                match decode(&bytes).map_err(|_| Violation::Protocol("it does not decode"))? {
+                let message =
+                    decode(&bytes).map_err(|_| Violation::Protocol("it does not decode"))?;
+                link.arrivals.lock().record_message(&message);
+                match message {
                     FollowerMessage::Reply(number, reply) => {
                         let sender =
                             (link.calls.lock().as_mut()).and_then(|calls| calls.remove(&number));

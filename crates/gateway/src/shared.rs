@@ -104,6 +104,17 @@ impl Session {
         (self.end).send_modify(|end| *end = end.take().or(Some(Arc::new(cause))));
     }
 
+    /// Both connections have heartbeats, and those of `queries` wait behind no block.
+    pub fn get_silence(&self) -> Duration {
+        let silence = self.feed.arrivals.lock().silence;
+        silence.min(self.queries.arrivals.lock().silence)
+    }
+
+    pub fn add_silence(&self, duration: Duration) {
+        self.feed.arrivals.lock().silence += duration;
+        self.queries.arrivals.lock().silence += duration;
+    }
+
     pub fn is_open(&self) -> bool {
         self.end.borrow().is_none()
     }

@@ -155,9 +155,19 @@ async fn select_followers(shared: &Arc<Shared>) -> Infallible {
     };
     let _ = timeout(STARTUP_TIMEOUT, wait_for_answers).await;
     let mut failover = Failover::new(shared.followers.len());
+    let (mut own_time, mut tick_time) = (Instant::now(), Instant::now());
     loop {
+        // A gateway that is short of CPU, or was paused, has not read its sockets meanwhile. That
+        // time counts against no follower.
+        let step = std::mem::replace(&mut tick_time, Instant::now())
+            .elapsed()
+            .min(SELECTION_INTERVAL);
+        own_time += step;
         let inspect = |follower: &Follower| {
             let view = follower.view.lock();
+            view.session
+                .iter()
+                .for_each(|session| session.add_silence(step));
             let candidate = Candidate {
                 is_usable: find_obstacle(shared, &view).is_none(),
                 is_current: (view.status.as_ref())
@@ -172,16 +182,12 @@ async fn select_followers(shared: &Arc<Shared>) -> Infallible {
             .filter(|candidate| candidate.is_usable)
             .count();
         shared.metrics.usable_followers.set(usable_count as i64);
-        let position = {
-            let blocks = shared.blocks.lock();
-            Position {
-                height: blocks.get_height(),
-                unapplied_block_count: blocks.count_unapplied_blocks(),
-                has_session: (shared.active.borrow().as_ref())
-                    .is_some_and(|session| session.is_open()),
-            }
+        let active = (shared.active.borrow().clone()).filter(|session| session.is_open());
+        let position = Position {
+            height: shared.blocks.lock().get_height(),
+            arrivals: active.map(|session| *session.feed.arrivals.lock()),
         };
-        let index = failover.select_follower(&candidates, position, Instant::now());
+        let index = failover.select_follower(&candidates, position, own_time);
         if let Some(session) = index.and_then(|index| sessions[index].clone()) {
             activate_session(shared, session);
         }

@@ -18,6 +18,8 @@ type Job = Box<dyn FnOnce() + Send>;
 pub struct FairPool {
     name: &'static str,
     max_thread_count: usize,
+    /// Whether the threads yield the processor to replay and to the I/O threads.
+    pub has_low_priority: bool,
     shared: Arc<Shared>,
 }
 
@@ -42,6 +44,7 @@ impl FairPool {
         Self {
             name,
             max_thread_count: thread_count.max(1),
+            has_low_priority: true,
             shared: Arc::new(Shared {
                 state: Mutex::new(state),
                 job_signal: Condvar::new(),
@@ -86,10 +89,10 @@ impl FairPool {
         if state.thread_count == self.max_thread_count {
             return Ok(());
         }
-        let shared = self.shared.clone();
+        let (shared, has_low_priority) = (self.shared.clone(), self.has_low_priority);
         let builder = (std::thread::Builder::new().stack_size(WorkerPool::STACK_BYTES))
             .name(format!("api-{}-{}", self.name, state.thread_count));
-        match builder.spawn(move || run_jobs(&shared)) {
+        match builder.spawn(move || run_jobs(&shared, has_low_priority)) {
             Ok(_) => state.thread_count += 1,
             Err(error) if state.thread_count == 0 => return Err(ApiError::internal(error)),
             Err(_) => {}
@@ -105,8 +108,10 @@ impl Drop for FairPool {
     }
 }
 
-fn run_jobs(shared: &Shared) {
-    lower_thread_priority();
+fn run_jobs(shared: &Shared, has_low_priority: bool) {
+    if has_low_priority {
+        lower_thread_priority();
+    }
     let mut state = shared.state.lock();
     while !state.is_closed {
         let Some((flow, job)) = state.queue.pop_job() else {

@@ -13,7 +13,7 @@ use meterchain_testkit::TestChain;
 use meterchain_types::{Lineage, Rules, decode, encode};
 use parking_lot::Mutex;
 use serde_json::Value;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::{accept_async, client_async};
@@ -72,10 +72,11 @@ pub struct TestGateway {
 }
 
 pub fn run_gateway_test(rules: &Rules, test: impl AsyncFnOnce(Fixture)) {
-    let admin_address = (std::net::TcpListener::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr())
-    .unwrap();
+    // A bound socket that does not listen keeps the port from other tests, and lets the server bind it.
+    let reservation = TcpSocket::new_v4().unwrap();
+    reservation.set_reuseaddr(true).unwrap();
+    reservation.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let admin_address = reservation.local_addr().unwrap();
     let config = ApiConfig {
         admin_address: Some(admin_address),
         ..create_config()

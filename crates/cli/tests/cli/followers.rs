@@ -1,9 +1,9 @@
-//! The relay tree, catch-up and `meterchain lag`.
+//! The relay tree, catch-up, gateways and `meterchain lag`.
 
 use meterchain_client::NodeClient;
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::support::{RUNTIME, TestDevnet, create_request, wait_until};
+use crate::support::{RUNTIME, TestDevnet, create_request, get_json, is_ready, wait_until};
 
 /// Two more than one producer accepts, so some are below other followers.
 const FOLLOWER_NAMES: [&str; 6] = ["f0", "f1", "f2", "f3", "f4", "f5"];
@@ -108,4 +108,50 @@ fn lag_counts_the_blocks_of_a_stopped_node_as_missing() {
     devnet
         .run_command("lag --devnet net --exclude f9")
         .expect_failure("f9");
+}
+
+#[test]
+fn gateway_serves_through_an_epoch_change_a_frozen_follower_and_a_recovery() {
+    let devnet = TestDevnet::start("--producers 1 --followers 2 --gateways 1 --accounts 10");
+    let url = devnet.get_url("g0");
+    let get_status = || get_json(&url, "/v1/status").unwrap_or(Value::Null);
+    let check = devnet.run_json("config check net/nodes/g0/config.toml");
+    assert_eq!(check["role"], "gateway");
+    devnet.open_packs("g0", 3);
+
+    // A restarted gateway proves the new epoch from the genesis.
+    devnet.run_json("epoch schedule --capacity 300000 --devnet net");
+    wait_until("the epoch starts", || {
+        devnet.get_json("g0", "/v1/chain")["epoch"] == 1
+    });
+    devnet.run_verb("kill g0");
+    devnet.run_verb("start g0");
+    wait_until("g0 follows f0", || {
+        get_status()["followers"][0]["is_active"] == true && is_ready(&url)
+    });
+
+    devnet.run_verb("pause f0");
+    wait_until("g0 follows f1", || {
+        get_status()["followers"][1]["is_active"] == true && is_ready(&url)
+    });
+    devnet.open_packs("g0", 3);
+    devnet.run_verb("resume f0");
+
+    // The recovery abandons the gateway's head.
+    let backup = devnet.run_json("blocks export --devnet net --output backup.blocks");
+    let height = backup["to_height"].as_u64().unwrap();
+    devnet.wait_for_height("g0", height + 2);
+    ["p0", "f0", "f1"]
+        .into_iter()
+        .for_each(|name| devnet.wipe_node(name));
+    let config = "--config net/nodes/p0/config.toml";
+    devnet.run_json(&format!("blocks import {config} backup.blocks"));
+    devnet.run_json(&format!(
+        "chain resume {config} --height {height} --last-slot 0"
+    ));
+    devnet.run_verb("start p0 f0 f1");
+    wait_until("g0 follows the recovery", || {
+        get_status()["incarnation"] == 1 && is_ready(&url)
+    });
+    devnet.open_packs("g0", 3);
 }
