@@ -7,3 +7,5 @@ The smallest network that has the target's quorum is the target's own.
 
 **Second question.** Do 28 gateways hold 500,000 sockets with feeds and rows, 70,000 reads a second and the same latency? Does the chain then survive the loss and the return of a region, and 60,000 a second?
 A process has 20,000 file descriptors, so those sockets need 28 gateways, and with their generators 112 more cores.
+
+**Third question.** Four gateways collapsed in that run, because they blamed their followers for their own lag. Does the fix hold on the same layout, also through the loss of a region?
