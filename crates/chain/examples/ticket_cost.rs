@@ -82,7 +82,7 @@ fn measure_tickets(chain: &mut TestChain, count: usize) {
             builder.record_seed(*height, *signature).unwrap();
         }
         while builder
-            .settle_tickets(parse_name("lottery"), |_| false)
+            .settle_tickets(parse_name("lottery"), |_| true, |_| false)
             .unwrap()
             > 0
         {}

@@ -124,6 +124,11 @@ pub trait InputSource {
         Ok(())
     }
 
+    /// Learns that the run settles a ticket within `max_fuel`, so that all of it follows a draw.
+    fn begin_settlement(&mut self, _max_fuel: u64) -> Result<(), Self::Error> {
+        Ok(())
+    }
+
     /// Precedes each call after a draw. If it `is_stoppable`, ending it leaves the draw standing.
     fn begin_deferred_call(&mut self, _is_stoppable: bool) -> Result<(), Self::Error> {
         Ok(())

@@ -365,6 +365,11 @@ impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
         }
     }
 
+    fn begin_settlement(&mut self, max_fuel: u64) -> Result<(), Self::Error> {
+        self.watchdog.cost.reserved_fuel = max_fuel;
+        (self.watchdog.permit_draw()).map_err(Interruption::Abandoned)
+    }
+
     fn begin_deferred_call(&mut self, is_stoppable: bool) -> Result<(), Self::Error> {
         let watchdog = &mut *self.watchdog;
         if watchdog.get_kind() == Some(RunKind::Early) {

@@ -98,7 +98,11 @@ impl TestChain {
             assert!(builder.record_seed(height, signature).unwrap());
         }
         for contract in builder.list_ticket_contracts().unwrap() {
-            while builder.settle_tickets(contract, |_| false).unwrap() > 0 {}
+            while builder
+                .settle_tickets(contract, |_| true, |_| false)
+                .unwrap()
+                > 0
+            {}
         }
         builder
     }

@@ -5,7 +5,7 @@ use meterchain_types::{
     DrawTerms, LocalFault, Name, SignedTransaction, ThresholdSignature, Transaction,
 };
 
-use super::{BlockBuilder, BlockUsage};
+use super::{BlockBuilder, BlockUsage, RunStatus};
 
 /// The settlements in one batch, which can run in parallel.
 const BATCH_LENGTH: usize = 128;
@@ -28,18 +28,20 @@ impl BlockBuilder {
         self.block.tickets.list_contracts()
     }
 
-    /// Settles a batch of the oldest tickets of `contract` that have their seed, until `should_stop`
-    /// returns true. Returns their number, which is 0 if no more can follow in this block for now.
+    /// Settles a batch of the oldest tickets of `contract` that have their seed and that `is_admitted`
+    /// accepts, until `should_stop` returns true. Returns their number, which is 0 if none can follow now.
     pub fn settle_tickets(
         &mut self,
         contract: Name,
+        is_admitted: impl Fn(&Transaction) -> bool,
         should_stop: impl FnMut(BlockUsage) -> bool,
     ) -> Result<usize, LocalFault> {
         let settlements = self
             .block
             .tickets
             .list_settlements(contract, BATCH_LENGTH)?;
-        self.execute_draw_entries(settlements, should_stop)
+        let admitted = settlements.into_iter().take_while(is_admitted);
+        self.execute_draw_entries(admitted.collect(), should_stop)
     }
 
     /// A peer can forward anything, so only this module's own entries can be next.
@@ -62,8 +64,17 @@ impl BlockBuilder {
         let transactions = Vec::from_iter(bodies.into_iter().map(to_entry));
         self.finish_scheduled_calls()?;
         self.accepts_draw_entries = true;
+        let meter = self.block.shared.chain.replay_meter.clone();
         let report = self.execute_batch(&transactions, TrialLimit::NONE, should_stop);
-        let entry_count = report.map(|report| report.entries.len());
+        let entry_count = report.map(|report| {
+            // No scheduler has selected these runs, so their costs are booked as those of a replay are.
+            if let Some(meter) = meter {
+                let runs = (report.runs.iter()).filter(|run| run.status == RunStatus::Included);
+                (meter.observer)
+                    .record_runs(report.entries, &Vec::from_iter(runs.map(|run| run.cost)));
+            }
+            report.entries.len()
+        });
         self.accepts_draw_entries = false;
         entry_count
     }

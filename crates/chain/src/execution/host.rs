@@ -340,7 +340,8 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
     fn begin_deferred_call(&mut self) -> Result<(), Halt> {
         let has_isolated_draws = self.environment.rules.has_isolated_draws;
         self.meter.is_drawn_action_running = false;
-        (self.meter).read_source(|source| source.begin_deferred_call(has_isolated_draws))?;
+        let is_stoppable = has_isolated_draws && self.settlement_fuel.is_none();
+        (self.meter).read_source(|source| source.begin_deferred_call(is_stoppable))?;
         if has_isolated_draws {
             // A later failure would drop the calls' receipts, which replay needs for their stops.
             (self.storage_deltas).check_before_draw(self.state, &self.contract)?;

@@ -96,7 +96,9 @@ impl<S: InputSource> Meter<S> {
 
     /// Makes the run a settlement: with a `max_cpu_us` of 0, every reading and the bill are 0, and
     /// no producer can stop it.
-    pub fn begin_settlement(&mut self) {
+    pub fn begin_settlement(&mut self, max_fuel: u64) {
+        // An error is kept, and ends the run at its first checkpoint.
+        let _ = self.read_source(|source| source.begin_settlement(max_fuel));
         (self.reserved_fuel, self.is_reserved, self.stop_guard) = (u64::MAX, true, None);
     }
 

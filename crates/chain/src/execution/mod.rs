@@ -384,8 +384,8 @@ fn run_action<S: InputSource>(
         stop_guard,
     );
     let settlement_fuel = (transaction.options.draw.as_ref()).map(|terms| terms.max_fuel);
-    if settlement_fuel.is_some() {
-        meter.begin_settlement();
+    if let Some(max_fuel) = settlement_fuel {
+        meter.begin_settlement(max_fuel);
     }
     let mut host = TransactionHost {
         transaction_id: transaction.id(),

@@ -21,9 +21,12 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
         if !self.state.ignore_sums().has_value(keys_id)? {
             return Err(ErrorCode::DrawKeysMissing.into());
         }
-        if records::read_draw_limit(self.state, &ticket.contract)?
-            .is_some_and(|max_fuel| ticket.max_fuel > max_fuel)
-        {
+        // One refill of the block's fuel covers this much, so every settlement fits in some block.
+        let parameters = &environment.epoch.parameters;
+        let max_fuel =
+            (parameters.max_transaction_cpu_us).saturating_mul(parameters.min_fuel_per_us);
+        let draw_limit = records::read_draw_limit(self.state, &ticket.contract)?;
+        if ticket.max_fuel > max_fuel.min(draw_limit.unwrap_or(u64::MAX)) {
             return Err(ErrorCode::DrawLimitExceeded.into());
         }
         // A settlement can pass both limits, as an action can after its draw.

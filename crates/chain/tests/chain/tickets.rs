@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use meterchain_chain::BlockError;
+use meterchain_chain::{BlockError, ReplayObserver, RunCost};
 use meterchain_crypto::{deal_devnet_draw_keys, deal_draw_keys};
 use meterchain_metering::derive_draw;
 use meterchain_platform::WorkerPool;
@@ -17,6 +17,7 @@ use meterchain_types::{
     Receipt, Rules, SignedTransaction, SystemAction, ThresholdSignature, Ticket, Transaction,
     TransactionId, compute_epoch_base, decode, encode, state_key,
 };
+use parking_lot::Mutex;
 
 fn create_chain() -> TestChain {
     TestChain::with_genesis(|genesis| {
@@ -163,7 +164,7 @@ fn outcome_depends_only_on_the_ticket_and_its_seed() {
     };
     assert_eq!(
         builder
-            .settle_tickets(parse_name("lottery"), should_stop)
+            .settle_tickets(parse_name("lottery"), |_| true, should_stop)
             .unwrap(),
         70
     );
@@ -301,7 +302,8 @@ fn commit_pays_for_the_settlement_and_fails_before_anything_can_stop_that() {
     );
     assert_eq!(ids.len(), 2);
     for (receipt, expected) in [
-        (run("commit", u64::MAX, 0), "resources_exceeded"),
+        (run("commit", 400_000_000, 0), "resources_exceeded"),
+        (run("commit", 400_000_001, 0), "draw_limit_exceeded"),
         (run("commit", 0, 1_016), "data_limit_exceeded"),
         (run("commit_and_abort", 0, 0), "aborted"),
         (run("draw_and_commit", 0, 0), "call_after_draw"),
@@ -581,4 +583,29 @@ fn formats_of_deferred_draws_are_stable() {
     let settlement = ticket.create_settlement(610, signature.compute_seed());
     assert_eq!(settlement.compute_id(), Ticket::compute_next_id(ticket.id));
     assert_golden("settlement", encode(&settlement));
+}
+
+/// Keeps the costs that a builder or a replayer reports.
+#[derive(Default)]
+struct CostLog(Mutex<Vec<RunCost>>);
+
+impl ReplayObserver for CostLog {
+    fn record_runs(&self, _: &[BlockEntry], costs: &[RunCost]) {
+        self.0.lock().extend(costs);
+    }
+}
+
+#[test]
+fn leader_and_voters_book_a_whole_settlement_as_the_time_after_a_draw() {
+    let (mut chain, log) = (create_chain(), Arc::new(CostLog::default()));
+    commit_tickets(&mut chain, 1, LossReaction::Nothing);
+    chain.clocks = create_steady_clocks(0, 1_000);
+    chain.chain = (chain.chain).with_replay_observer(chain.clocks.cpu.clone(), log.clone());
+    chain.append_settling_block(&[]);
+    let costs = log.0.lock();
+    assert_eq!(costs.len(), 4);
+    for cost in [costs[1], costs[3]] {
+        assert!(cost.has_drawn && cost.draw_ns > 0, "{cost:?}");
+        assert_eq!(cost.draw_fuel, 400_000);
+    }
 }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use meterchain_chain::{ChainState, ReplayObserver, RunCost};
 use meterchain_types::{
     Block, BlockEntry, EpochConfig, ErrorCode, Name, Outcome, Refusal, ResourceCost,
-    SignedTransaction,
+    SignedTransaction, Transaction,
 };
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
@@ -73,6 +73,16 @@ impl CostLedger {
         costs.stall_debts.apply_block();
         costs.throttle.apply_final(block, epoch);
         (costs.slot, costs.producer_count) = (block.header.slot, epoch.producers.len() as u64);
+    }
+
+    /// Returns whether a leader may start `settlement` with `time_until_seal` left.
+    pub fn admits_settlement(
+        &self,
+        settlement: &Transaction,
+        time_until_seal: std::time::Duration,
+    ) -> bool {
+        let max_fuel = (settlement.options.draw.as_ref()).map_or(0, |terms| terms.max_fuel);
+        (self.read_costs().stall_debts).admits_settlement(settlement, max_fuel, time_until_seal)
     }
 
     /// Counts the admission of `transaction` against the budget of throttled senders.

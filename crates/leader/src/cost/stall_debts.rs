@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::hash::Hash;
+use std::time::Duration;
 
 use ahash::HashMap;
 use meterchain_chain::RunCost;
@@ -141,6 +142,23 @@ impl StallDebts {
         self.actions.is_exceeded(&key) || self.senders.is_exceeded(&(transaction.sender, key))
     }
 
+    /// Returns whether a `settlement` with `max_fuel` may start. Its outcome is fixed, so waiting only
+    /// delays it, and the debts expire. A sender's debt does not count, since later tickets would wait too.
+    pub fn admits_settlement(
+        &self,
+        settlement: &Transaction,
+        max_fuel: u64,
+        time_until_seal: Duration,
+    ) -> bool {
+        let is_slow =
+            self.is_contract_slow(&settlement.contract) || self.is_group_slow(Group::All, true);
+        let planned_time = Duration::from_nanos(compute_draw_allowance_ns(max_fuel, true));
+        !self
+            .actions
+            .is_exceeded(&(settlement.contract, settlement.action))
+            && (!is_slow || planned_time <= time_until_seal / 2)
+    }
+
     /// Counts one final block.
     pub fn apply_block(&mut self) {
         self.contracts.apply_block();
@@ -149,5 +167,42 @@ impl StallDebts {
         self.proven_groups.apply_block();
         self.actions.apply_block();
         self.senders.apply_block();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meterchain_types::{Hash, Ticket, TransactionId};
+
+    use super::*;
+
+    #[test]
+    fn stalled_settlement_holds_back_only_its_contracts_long_ones_until_the_debt_is_repaid() {
+        let create_settlement = |contract: &str| {
+            let ticket = Ticket {
+                id: TransactionId::ZERO,
+                sender: Name::OPERATOR,
+                contract: contract.parse().unwrap(),
+                action: "settle".parse().unwrap(),
+                args: Vec::new(),
+                max_fuel: 16_000_000,
+            };
+            ticket.create_settlement(0, Hash::ZERO)
+        };
+        let (slow, other) = (create_settlement("slow"), create_settlement("other"));
+        let mut debts = StallDebts::default();
+        let cost = RunCost {
+            draw_fuel: 16_000_000,
+            draw_ns: SLOT_NS,
+            has_default_draw_limit: true,
+            ..RunCost::default()
+        };
+        assert!(debts.admits_settlement(&slow, 16_000_000, Duration::ZERO));
+        assert!(debts.record_run(&slow, cost));
+        assert!(!debts.admits_settlement(&slow, 16_000_000, SLOT));
+        assert!(debts.admits_settlement(&slow, 1_000_000, SLOT));
+        assert!(debts.admits_settlement(&other, 16_000_000, Duration::ZERO));
+        (0..MAX_DEBT_BLOCK_COUNT).for_each(|_| debts.apply_block());
+        assert!(debts.admits_settlement(&slow, 16_000_000, Duration::ZERO));
     }
 }

@@ -250,7 +250,9 @@ impl Build {
         };
         let start_time = self.timers.get_uptime();
         let time_until_seal = seal_time.saturating_sub(start_time);
-        let has_settlements = tickets.execute_step(&mut self.builder, |usage| {
+        let costs = self.mempool.get_cost_ledger();
+        let is_admitted = |settlement: &_| costs.admits_settlement(settlement, time_until_seal);
+        let has_settlements = tickets.execute_step(&mut self.builder, is_admitted, |usage| {
             self.limits.find_reached(usage).is_some()
                 || self.limits.is_ahead_of_pace(usage, time_until_seal)
                 || self.limits.get_used_bytes(usage) >= self.step_end_bytes

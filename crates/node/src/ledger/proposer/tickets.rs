@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use meterchain_chain::{BlockBuilder, BlockUsage, ChainState, SeedRequest};
 use meterchain_platform::{NodeEvent, emit_event};
-use meterchain_types::{LocalFault, Name};
+use meterchain_types::{LocalFault, Name, Transaction};
 
 use crate::peers::Mesh;
 use crate::seed_shares::{Dealing, MAX_OPEN_REQUESTS, SeedShares};
@@ -52,6 +52,7 @@ impl TicketSettler {
     pub fn execute_step(
         &mut self,
         builder: &mut BlockBuilder,
+        is_admitted: impl Fn(&Transaction) -> bool,
         mut should_stop: impl FnMut(BlockUsage) -> bool,
     ) -> Result<bool, LocalFault> {
         for request in std::mem::take(&mut self.requests) {
@@ -74,7 +75,7 @@ impl TicketSettler {
                 self.turns.push_front(contract);
                 return Ok(true);
             }
-            let count = builder.settle_tickets(contract, &mut should_stop)?;
+            let count = builder.settle_tickets(contract, &is_admitted, &mut should_stop)?;
             if count > 0 {
                 emit_event(NodeEvent::TransactionsExecuted { count });
                 self.turns.push_back(contract);
