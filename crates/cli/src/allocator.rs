@@ -49,7 +49,7 @@ extern "C" fn limit_arena_size() {
 }
 
 /// Keeps freed memory for reuse while the process is busy, and releases it when it is idle. While it
-/// uses more than a core, some unused memory is kept resident too.
+/// uses more than two cores, some unused memory is kept resident too.
 ///
 /// By default mimalloc releases it every few seconds, and faulting it in again stalls a loaded
 /// node for hundreds of milliseconds (`journal/measurements/latency-and-capacity.md`).
@@ -63,7 +63,7 @@ pub fn release_memory_only_when_idle() {
             for _ in 0..IDLE_CHECK_INTERVAL.div_duration_f64(RESERVE_INTERVAL) as u32 {
                 let step_start = get_process_cpu_time();
                 std::thread::sleep(RESERVE_INTERVAL);
-                if get_process_cpu_time().saturating_sub(step_start) > RESERVE_INTERVAL {
+                if get_process_cpu_time().saturating_sub(step_start) > 2 * RESERVE_INTERVAL {
                     fault_in_reserve();
                 }
             }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, Mutex};
 use std::thread::Thread;
 
-use super::queues::{Queues, poll_briefly};
+use super::queues::Queues;
 
 type Work<'a> = dyn Fn() + Sync + 'a;
 
@@ -60,8 +60,8 @@ impl Fork {
         self.open_count.load(Acquire) == 0
     }
 
-    fn wait_until_finished(&self) {
-        while !poll_briefly(|| self.is_finished()) {
+    fn wait_until_finished(&self, queues: &Queues) {
+        while !queues.poll_briefly(|| self.is_finished()) {
             std::thread::park();
         }
     }
@@ -88,7 +88,7 @@ pub(super) fn run_with_helpers<T>(
     (fork.open_count).fetch_sub(queues.remove_fork(&fork), Release);
     match is_worker {
         true => queues.help_until_finished(&fork),
-        false => fork.wait_until_finished(),
+        false => fork.wait_until_finished(queues),
     }
     fork.resume_panic();
     result.unwrap_or_else(|payload| resume_unwind(payload))
@@ -99,6 +99,6 @@ pub(super) fn run_on_pool(queues: &Queues, work: &Work<'_>) {
     let fork = Fork::new(work, 1);
     let copy = fork.clone();
     queues.push_job(Box::new(move || copy.run_copy()));
-    fork.wait_until_finished();
+    fork.wait_until_finished(queues);
     fork.resume_panic();
 }

@@ -15,6 +15,10 @@ use std::sync::{Arc, Mutex};
 use self::fork::{run_on_pool, run_with_helpers};
 use self::queues::Queues;
 
+/// A smaller pool neither polls nor binds its threads. Execution is serial then, and both would take
+/// the processor from it.
+const MIN_CORE_COUNT: usize = 3;
+
 /// Dropping it ends the threads once they have run the queued tasks.
 struct Threads {
     queues: Arc<Queues>,

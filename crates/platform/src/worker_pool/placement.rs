@@ -5,6 +5,7 @@
 //! until it runs, so it can still move, and the threads that it starts inherit nothing.
 
 use self::affinity::{ThreadId, get_current_core, list_process_cores, set_thread_cores};
+use super::MIN_CORE_COUNT;
 
 /// Where the threads of a pool last ran.
 pub(super) struct Placement {
@@ -37,7 +38,7 @@ impl Placement {
 
     pub fn set_cores(&mut self, cores: Vec<usize>) {
         self.cores = cores;
-        if self.cores.len() != self.workers.len() {
+        if self.cores.len() != self.workers.len() || self.cores.len() < MIN_CORE_COUNT {
             self.cores.clear();
         }
     }
@@ -161,10 +162,12 @@ mod tests {
     }
 
     #[test]
-    fn pool_that_shares_its_cores_binds_no_thread() {
-        let mut placement = Placement::new(2);
-        placement.set_cores(vec![0, 1, 2]);
-        placement.bind_worker(0);
-        assert!(!placement.take_binding(0));
+    fn pool_that_shares_its_cores_or_has_two_binds_no_thread() {
+        for (worker_count, core_count) in [(3, 4), (2, 2)] {
+            let mut placement = Placement::new(worker_count);
+            placement.set_cores((0..core_count).collect());
+            placement.bind_worker(0);
+            assert!(!placement.take_binding(0));
+        }
     }
 }

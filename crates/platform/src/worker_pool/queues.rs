@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::Thread;
 
+use super::MIN_CORE_COUNT;
 use super::fork::Fork;
 use super::placement::{Placement, unbind_caller};
 use crate::{CpuClock, SystemClock};
@@ -72,6 +73,7 @@ impl State {
 
 pub(super) struct Queues {
     state: Mutex<State>,
+    poll_ns: u64,
     /// Copies of the lengths, for polling without the lock.
     urgent_count: AtomicUsize,
     job_count: AtomicUsize,
@@ -91,6 +93,7 @@ impl Queues {
                 placement: Placement::new(thread_count),
                 is_closed: false,
             }),
+            poll_ns: POLL_NS * u64::from(thread_count >= MIN_CORE_COUNT),
             urgent_count: 0.into(),
             job_count: 0.into(),
             fork_count: 0.into(),
@@ -200,6 +203,18 @@ impl Queues {
         }
     }
 
+    /// Returns whether `condition` became true within the pool's polling time.
+    pub fn poll_briefly(&self, condition: impl Fn() -> bool) -> bool {
+        let end_ns = SystemClock.monotonic_ns() + self.poll_ns;
+        while !condition() {
+            if SystemClock.monotonic_ns() >= end_ns {
+                return false;
+            }
+            std::hint::spin_loop();
+        }
+        true
+    }
+
     fn has_short_task(&self) -> bool {
         self.urgent_count.load(Relaxed) + self.fork_count.load(Relaxed) > 0
     }
@@ -221,8 +236,8 @@ impl Queues {
             if !has_polled && state.searching_count < MAX_SEARCHING_COUNT {
                 state.searching_count += 1;
                 drop(state);
-                has_polled =
-                    !poll_briefly(|| self.has_short_task() || self.job_count.load(Relaxed) > 0);
+                has_polled = !self
+                    .poll_briefly(|| self.has_short_task() || self.job_count.load(Relaxed) > 0);
                 state = self.lock_state();
                 state.searching_count -= 1;
                 continue;
@@ -234,7 +249,7 @@ impl Queues {
     /// Runs urgent tasks and forks until `fork`, which the calling thread owns, has finished.
     pub fn help_until_finished(&self, fork: &Fork) {
         loop {
-            let has_event = poll_briefly(|| fork.is_finished() || self.has_short_task());
+            let has_event = self.poll_briefly(|| fork.is_finished() || self.has_short_task());
             if fork.is_finished() {
                 return;
             }
@@ -280,16 +295,4 @@ fn run_closure(closure: Closure) {
     if std::panic::catch_unwind(std::panic::AssertUnwindSafe(closure)).is_err() {
         std::process::abort();
     }
-}
-
-/// Returns whether `condition` became true within [`POLL_NS`].
-pub(super) fn poll_briefly(condition: impl Fn() -> bool) -> bool {
-    let end_ns = SystemClock.monotonic_ns() + POLL_NS;
-    while !condition() {
-        if SystemClock.monotonic_ns() > end_ns {
-            return false;
-        }
-        std::hint::spin_loop();
-    }
-    true
 }
