@@ -1,6 +1,6 @@
 # Execution along a dependency graph
 
-This supersedes the second design of [parallel-execution.md](parallel-execution.md).
+This supersedes the second design of [parallel-execution.md](parallel-execution.md). The graph now [grows while it is executed](growing-graph.md).
 
 ## Problem
 
