@@ -1,6 +1,8 @@
 //! The state that a block's transactions so far have left.
 
 use std::borrow::Cow;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use crossbeam_utils::CachePadded;
@@ -16,6 +18,8 @@ use crate::versioned_map::{KeyId, Position, Reader, VersionedMap, WriteVersion, 
 pub(crate) struct BlockWrites {
     pub map: VersionedMap,
     pub log: CachePadded<Mutex<CommitLog>>,
+    /// The earliest slot for which any run has scheduled a call, even one whose writes were dropped.
+    pub min_due_slot: AtomicU64,
     /// The index and the length of `log` that it covers. Most blocks have no scan, so only a scan updates it.
     scan_index: Mutex<(ScanIndex, usize)>,
 }
@@ -25,7 +29,15 @@ impl BlockWrites {
         Self {
             map: VersionedMap::new(expected_key_count),
             log: CachePadded::default(),
+            min_due_slot: u64::MAX.into(),
             scan_index: Mutex::default(),
+        }
+    }
+
+    /// Lowers [`Self::min_due_slot`]. Most calls only read it, so they share its cache line.
+    pub fn record_due_slot(&self, due_slot: u64) {
+        if due_slot < self.min_due_slot.load(Relaxed) {
+            self.min_due_slot.fetch_min(due_slot, Relaxed);
         }
     }
 

@@ -28,6 +28,9 @@ pub struct ChainState {
     pub epoch: Arc<EpochConfig>,
     /// The leaders of that epoch's later views.
     pub schedule: LeaderSchedule,
+    /// No scheduled call is due before this slot, so earlier blocks need not look for one. It can be
+    /// too low, and differ between nodes.
+    pub min_due_slot: u64,
 }
 
 impl ChainState {
@@ -58,6 +61,7 @@ impl ChainState {
             history,
             schedule: LeaderSchedule::new(config.clone(), missed_turns),
             epoch: config,
+            min_due_slot: 0,
         })
     }
 

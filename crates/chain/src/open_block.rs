@@ -125,6 +125,8 @@ pub(crate) struct OpenBlock {
     pub tickets: TicketQueue,
     /// `None` once no scheduled call can follow.
     pub due_calls: Option<DueCalls>,
+    /// See [`ChainState::min_due_slot`]. It also bounds the calls that this block postpones.
+    parent_min_due_slot: u64,
     ids: IndexSet<TransactionId, RandomState>,
     hasher: BodyHasher,
     /// The parent's state under this block's rules.
@@ -195,6 +197,16 @@ impl OpenBlock {
             true => advance_schedule(chain, &parent.schedule, state, context)?,
             false => (parent.schedule.clone(), state),
         };
+        let (due_calls, parent_min_due_slot) = match parent.min_due_slot <= slot {
+            true => DueCalls::find(
+                rules,
+                &parent.epoch.parameters,
+                (&parent.state, parent.header.seed()),
+                slot,
+                incarnation.number,
+            )?,
+            false => (None, parent.min_due_slot),
+        };
         let expected_entry_count = parent.history.latest_id_count;
         Ok(Self {
             shared: Arc::new(SharedBlock {
@@ -217,13 +229,8 @@ impl OpenBlock {
             schedule,
             time_range,
             budget: Budget::new(parent, rules, height, slot),
-            due_calls: DueCalls::find(
-                rules,
-                &parent.epoch.parameters,
-                (&parent.state, parent.header.seed()),
-                slot,
-                incarnation.number,
-            )?,
+            due_calls,
+            parent_min_due_slot,
             ids: IndexSet::with_capacity_and_hasher(expected_entry_count, RandomState::new()),
             hasher: BodyHasher::new(rules),
             tickets: TicketQueue::new(parent, slot),
@@ -374,6 +381,8 @@ impl OpenBlock {
         let schedule = next_epoch.map_or(self.schedule, |epoch| {
             LeaderSchedule::new(epoch, MissedTurns::new())
         });
+        let min_due_slot =
+            (self.shared.writes.min_due_slot.load(Relaxed)).min(self.parent_min_due_slot);
         // Freeing the block's keys and values here would delay the seal or the vote.
         workers.spawn_optional(move || drop(self.shared));
         Ok(ChainState {
@@ -381,6 +390,7 @@ impl OpenBlock {
             state,
             history,
             epoch: schedule.get_epoch().clone(),
+            min_due_slot,
             schedule,
         })
     }

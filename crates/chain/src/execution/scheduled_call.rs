@@ -32,6 +32,9 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
             args: args.to_vec(),
             failure: None,
         });
+        if let Some(call) = &call {
+            (self.state.get_block_state().writes).record_due_slot(call.due_slot);
+        }
         let record_key = id.to_record_key();
         let record_id = self.access_key(&record_key)?;
         let previous: Option<ScheduledCall> = (self.state.read_by_id(record_id)?)

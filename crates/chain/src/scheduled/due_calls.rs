@@ -39,21 +39,22 @@ pub struct DueCalls {
 }
 
 impl DueCalls {
-    /// Returns the calls in `parent`, whose block has `parent_seed`, that are due at `slot`, or `None`
-    /// if there are none. It reads one key of each contract that has a pending call.
+    /// Returns the calls in `parent`, whose block has `parent_seed`, that are due at `slot`, if there are
+    /// any, and the earliest due slot of all. It reads one key of each contract that has a pending call.
     pub fn find(
         rules: &'static Rules,
         parameters: &Parameters,
         (parent, parent_seed): (&State, Hash),
         slot: u64,
         incarnation: u32,
-    ) -> Result<Option<Self>, LocalFault> {
+    ) -> Result<(Option<Self>, u64), LocalFault> {
         let (Some(schedule_rules), Some(resources)) = (&rules.scheduled_calls, &rules.resources)
         else {
-            return Ok(None);
+            return Ok((None, u64::MAX));
         };
-        let mut queues = BTreeMap::new();
+        let (mut queues, mut min_due_slot) = (BTreeMap::new(), u64::MAX);
         for first @ (ScheduledCallId { contract, .. }, due_slot) in list_first_calls(parent)? {
+            min_due_slot = min_due_slot.min(due_slot);
             if due_slot <= slot {
                 let order = Hash::of_value("meterchain/schedule/v1", &(parent_seed, contract));
                 let calls = [first].into();
@@ -61,7 +62,7 @@ impl DueCalls {
             }
         }
         let key_limit = resources.compute_key_limit(parameters);
-        Ok((!queues.is_empty()).then(|| Self {
+        let due_calls = (!queues.is_empty()).then(|| Self {
             rules: schedule_rules,
             parent: parent.clone(),
             slot,
@@ -70,7 +71,8 @@ impl DueCalls {
             queues,
             weight: 0,
             remaining: schedule_rules.compute_block_limit(parameters, key_limit),
-        }))
+        });
+        Ok((due_calls, min_due_slot))
     }
 
     /// Returns whether the block must hold the next call, if there is one.

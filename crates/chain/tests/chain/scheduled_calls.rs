@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use meterchain_chain::records::read_storage_usage;
 use meterchain_chain::scheduled::{WaitReason, find_wait_reason, list_scheduled_calls};
-use meterchain_chain::{Chain, RunStatus, TrialLimit};
+use meterchain_chain::{Chain, ChainState, RunStatus, TrialLimit};
 use meterchain_platform::WorkerPool;
 use meterchain_testkit::Step::*;
 use meterchain_testkit::TimerCommand::{self, Cancel};
@@ -134,6 +134,29 @@ fn calls_run_in_the_order_of_their_slots_after_missed_ones() {
     }
     chain.next_slot = slot + 100;
     assert_eq!(list_keys(&chain.append_block(&[])), [8, 9, 3, 1]);
+}
+
+#[test]
+fn blocks_search_no_queue_before_the_earliest_due_slot_and_a_restored_state_finds_it() {
+    let mut chain = create_chain();
+    let slot = chain.next_slot;
+    run_command(&mut chain, "other", &READ_TIME.schedule_at(slot + 20, 1..2));
+    assert_eq!(chain.head.min_due_slot, slot + 20);
+    run_command(&mut chain, "timer", &READ_TIME.schedule_at(slot + 10, 2..3));
+    chain.append_block(&[]);
+    assert_eq!(chain.head.min_due_slot, slot + 10);
+    let ChainState {
+        header,
+        state,
+        history,
+        ..
+    } = chain.head.clone();
+    chain.head = ChainState::restore((*header).clone(), state, history).unwrap();
+    for (delay, expected) in [(10, vec![2]), (19, vec![]), (20, vec![1]), (21, vec![])] {
+        chain.next_slot = slot + delay;
+        assert_eq!(list_keys(&chain.append_block(&[])), expected);
+    }
+    assert_eq!(chain.head.min_due_slot, u64::MAX);
 }
 
 #[test]

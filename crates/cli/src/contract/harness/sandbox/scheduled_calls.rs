@@ -51,7 +51,7 @@ impl Sandbox {
         self.extend_history(seed, height);
         let (rules, slot) = (self.epoch.get_rules()?, get_slot(time_us));
         let parent = (&self.state, derive_block_seed(seed, height - 1));
-        let mut due_calls = DueCalls::find(rules, &self.epoch.parameters, parent, slot, 0)?;
+        let (mut due_calls, _) = DueCalls::find(rules, &self.epoch.parameters, parent, slot, 0)?;
         let mut executions = Vec::new();
         while let Some(due_calls) = &mut due_calls
             && let Some(transaction) = due_calls.find_next(&self.state)?
