@@ -1,9 +1,10 @@
-//! A season of matches and auctions, priced in `token`. Every deadline is a scheduled call, so the
-//! game needs no process beside the nodes.
+//! A season of matches, auctions and a jackpot, priced in `token`. Every deadline is a scheduled call
+//! and every spin a deferred draw, so the game needs no process beside the nodes.
 
 #![no_std]
 
 pub mod auctions;
+pub mod jackpot;
 pub mod matches;
 pub mod standings;
 

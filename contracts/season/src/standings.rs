@@ -27,7 +27,7 @@ pub const PLAYER_COUNT: Table<(), u64> = Table::new("player_count");
 #[table]
 pub const PLAYERS: Table<u64, Name> = Table::new("players");
 
-/// Each point is worth one coin.
+/// Each point is worth one coin. The owner gives the contract those for the wins.
 #[table]
 pub const POINTS: Table<Name, u64> = Table::new("points");
 

@@ -2,6 +2,7 @@
 
 use contract::Error;
 use contract::auctions::*;
+use contract::jackpot::*;
 use contract::matches::*;
 use contract::standings::*;
 use meterchain_sdk::SdkError;
@@ -200,6 +201,20 @@ fn auction_settles_itself_after_an_extension_and_a_pause_of_the_token() {
         balances,
         [INITIAL_BALANCE + 20, INITIAL_BALANCE - 30, INITIAL_BALANCE]
     );
+}
+
+#[test]
+fn winning_spin_gets_the_stakes_up_to_its_own() {
+    let mut chain = start_chain();
+    for player in ["ann", "bob", "ann"] {
+        pay_for(&mut chain, player, SPIN_PRICE, spin::call()).unwrap();
+    }
+    let receipt = chain.send_call("ann", settle_spin::call());
+    assert!(receipt.has_error(SdkError::NotSettlement));
+    let prizes = [1, 0, 1].map(|draw| chain.script_draws([draw]).settle_ticket::<u64>().unwrap());
+    assert_eq!(prizes, [0, 2 * SPIN_PRICE, 0]);
+    assert_eq!(get_balance(&mut chain, "bob"), INITIAL_BALANCE + SPIN_PRICE);
+    assert_eq!(chain.get_row(&POT, &()), Some(SPIN_PRICE));
 }
 
 #[test]
