@@ -159,4 +159,17 @@ fn season_runs_with_no_process_beside_the_nodes() {
         history["transactions"].as_array().unwrap().len(),
         PLAYER_COUNT.div_ceil(100)
     );
+
+    // Every stake ends up in the pot or with a winner.
+    call_as_players("season", "spin", json!({}));
+    let parse_amount = |amount: &Value| amount.as_str().map_or(0, |text| text.parse().unwrap());
+    wait_until("every spin is settled", || {
+        let rows = devnet.get_json("f0", "/v1/contracts/token/tables/balances/rows?limit=1000");
+        let rows = rows["rows"].as_array().unwrap().iter();
+        let coins = rows
+            .filter(|row| row["key"] != "season")
+            .map(|row| parse_amount(&row["value"]));
+        let pot = devnet.get_json("f0", "/v1/contracts/season/tables/pot/rows");
+        coins.sum::<usize>() + parse_amount(&pot["rows"][0]["value"]) == 100 * PLAYER_COUNT - 10
+    });
 }
