@@ -2,7 +2,7 @@
 
 import json
 from dataclasses import dataclass
-from enum import StrEnum
+from enum import IntEnum, StrEnum
 from pathlib import Path
 from typing import Any, TypeAlias
 
@@ -28,6 +28,24 @@ PAY_ACTION = "pay_prize"
 CLEAR_ACTION = "clear_balance"
 WON_EVENT = "prize_won"
 PAID_EVENT = "prize_paid"
+SET_TIMER_ACTION = "set_timer"
+FIRE_TIMER_ACTION = "fire_timer"
+
+
+class TimerMode(IntEnum):
+    """What a timer does. From ABORT on, a call first cancels the one with the next key.
+
+    ABORT and OVERFLOW fail in every third slot. REPEAT schedules its own key as SUCCEED.
+    """
+
+    CANCEL = 0
+    SUCCEED = 1
+    ABORT = 2
+    OVERFLOW = 3
+    REPEAT = 4
+    CANCEL_NEXT = 5
+
+
 BET_ACTION = "place_bet"
 SETTLE_ACTION = "settle_bet"
 
@@ -47,6 +65,7 @@ class Kind(StrEnum):
     TOPIC_HISTORY = "topic_history"
     CALL = "call"
     OWED_CALLS = "owed_calls"
+    SCHEDULED_CALLS = "scheduled_calls"
     FEED = "feed"
     ROWS = "rows"
 

@@ -20,6 +20,7 @@ from audit.checker.prizes import MAX_BALANCE, PrizeModel
 from audit.checker.report import Promise, Report
 from audit.checker.roles import DELEGATED_ACTIONS, RoleModel
 from audit.checker.schedule import ScheduleModel
+from audit.checker.scheduled_calls import ScheduledCallModel, get_max_cpu_us
 from audit.checker.sponsors import SponsorModel
 from audit.checker.tickets import TicketModel
 from audit.checker.window import PRECISION, WINDOW_SLOTS, Window
@@ -82,6 +83,7 @@ class ChainModel:
         self.sponsors = SponsorModel()
         self.roles = RoleModel(report, self.windows)
         self.prizes = PrizeModel(report, self.roles.paused)
+        self.scheduled_calls = ScheduledCallModel(report, self.find_wait_reason)
         self.tickets = TicketModel(report, self.roles.paused)
         arcade = next(contract for contract in genesis["contracts"] if contract["name"] == "arcade")
         self.balances = decode_balances(decode_entries(arcade["rows"]), BALANCE_ROW_PREFIX)
@@ -102,6 +104,7 @@ class ChainModel:
             self.check_certificate(block)
         for transaction, receipt in block.entries:
             self.apply_entry(header, transaction, receipt)
+        self.scheduled_calls.finish_block(header)
         first_height = self.heights_by_seed.setdefault(header.seed, header.height)
         template = "the first block with the seed of block {}"
         self.report.require_equal(
@@ -143,6 +146,7 @@ class ChainModel:
         if (
             header.protocol_version == parent.protocol_version
             and not self.tickets.has_records()
+            and not any(transaction.is_scheduled for transaction, _ in block.entries)
             and all(receipt.outcome == "rejected" for _, receipt in block.entries)
         ):
             report.coverage["blocks with only rejections"] += bool(block.entries)
@@ -187,6 +191,7 @@ class ChainModel:
         template = "{} is outside its lifetime in slot {}"
         report.require(Promise.VALID_BLOCKS, is_unexpired, template, transaction.id, header.slot)
         check_inputs(report, header, transaction, receipt)
+        self.scheduled_calls.apply_entry(header, self.epochs.current, transaction, receipt)
         if transaction.draw:
             self.tickets.apply_draw_entry(header, transaction, transaction.draw, receipt)
             return
@@ -200,7 +205,8 @@ class ChainModel:
         check_resources(report, header.protocol_version, self.epochs.current, transaction, receipt)
         unpaid_us = self.unpaid_us[get_debt_key(header, transaction)]
         check_bill(report, self.epochs.current, transaction, receipt, unpaid_us)
-        self.keys.check_authorization(header, transaction)
+        if not transaction.is_scheduled:
+            self.keys.check_authorization(header, transaction)
         self.deployments.check_call(header, transaction, receipt)
         self.roles.check_restrictions(transaction, receipt)
         self.charge_payer(header, transaction, receipt)
@@ -215,10 +221,19 @@ class ChainModel:
         ):
             self.apply_transfers(transaction, receipt)
 
+    def find_wait_reason(self, contract: str, slot: int) -> str | None:
+        """Returns why the due calls of `contract` do not run."""
+        if contract in self.roles.paused:
+            return "contract_paused"
+        if contract in self.roles.banned:
+            return "account_banned"
+        available_us = self.windows[contract].get_available_us(slot)
+        return "allowance_exceeded" if available_us < get_max_cpu_us(self.epochs.current) else None
+
     def list_windows(self, header: Header, transaction: Transaction) -> list[Window]:
         """Returns the windows in which `max_cpu_us` must be available."""
-        if transaction.sponsor is None:
-            return [self.windows[transaction.sender]]
+        if transaction.sponsor is None or transaction.is_scheduled:
+            return [self.windows[transaction.payer]]
         if not self.sponsors.is_sponsored(header, transaction, self.roles.banned):
             return [Window(0, 0, 0)]
         player_window = self.sponsors.get_player_window(transaction.sponsor, transaction.sender)

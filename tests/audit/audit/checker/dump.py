@@ -4,9 +4,10 @@ from collections.abc import Mapping
 from typing import TypeVar
 
 from audit.checker.chain import ChainModel, decode_balances, decode_entries
-from audit.checker.formats import Reader, read_owed_call, read_public_key
+from audit.checker.formats import Reader, read_error_code, read_owed_call, read_public_key
 from audit.checker.merkle import compute_root
 from audit.checker.report import Promise, Report
+from audit.checker.scheduled_calls import ScheduledCall
 from audit.checker.state_records import (
     BALANCE_KEY_PREFIX,
     RecordKind,
@@ -53,6 +54,7 @@ def check_state_dump(model: ChainModel, dump: Json) -> None:
     check_key_index(model, entries)
     check_sponsored_usage(model, entries)
     check_prizes(model, entries)
+    check_scheduled_calls(model, entries)
 
 
 def check_accounts(model: ChainModel, entries: dict[bytes, bytes]) -> None:
@@ -106,6 +108,27 @@ def check_sponsored_usage(model: ChainModel, entries: dict[bytes, bytes]) -> Non
         (sponsor, player): value for (sponsor, player), value in model.unpaid_us.items() if sponsor
     }
     compare_records(model.report, Promise.SPONSORS, "unpaid_us", unpaid_us, expected)
+
+
+def check_scheduled_calls(model: ChainModel, entries: dict[bytes, bytes]) -> None:
+    calls, positions = {}, []
+    for key, value in select_records(entries, RecordKind.SCHEDULED_CALL):
+        contract, _, reader = key.read_name(), key.read_name(), Reader(value)
+        reader.read_version()
+        due_slot, args, failure = reader.read_integer(), reader.read_bytes(), None
+        if reader.read_integer(1):
+            failure = (reader.read_integer(4), reader.read_fixed(32).hex(), read_error_code(reader))
+        calls[contract, int.from_bytes(key.read_fixed(8))] = ScheduledCall(due_slot, args, failure)
+    for key, _ in select_records(entries, RecordKind.SCHEDULE_QUEUE):
+        contract, due_slot, _ = key.read_name(), int.from_bytes(key.read_fixed(8)), key.read_name()
+        positions.append((contract, int.from_bytes(key.read_fixed(8)), due_slot))
+    queues, report = model.scheduled_calls.queues, model.report
+    expected = {(name, key): call for name in queues for key, call in queues[name].items()}
+    report.require_equal(Promise.SCHEDULED_CALLS, calls, expected, "dumped scheduled calls")
+    expected_positions = sorted((*call_id, call.due_slot) for call_id, call in expected.items())
+    report.require_equal(
+        Promise.SCHEDULED_CALLS, sorted(positions), expected_positions, "dumped queues"
+    )
 
 
 def check_prizes(model: ChainModel, entries: dict[bytes, bytes]) -> None:

@@ -112,6 +112,7 @@ class Transaction:
     size_bytes: int
     sponsor: str | None
     incarnation: int | None = None
+    salt: int = 0
     draw: DrawTerms | None = None
     leading_calls: list[Call] = field(default_factory=list)
     passkey_count: int = 0
@@ -120,6 +121,10 @@ class Transaction:
     @property
     def calls(self) -> list[Call]:
         return [*self.leading_calls, Call(self.contract, self.action, self.args)]
+
+    @property
+    def is_scheduled(self) -> bool:
+        return self.sender == "system" and self.incarnation is not None
 
     @property
     def payer(self) -> str:
@@ -298,11 +303,11 @@ def read_signed_transaction(reader: Reader) -> Transaction:
     contract, action, args = reader.read_name(), reader.read_name(), reader.read_bytes()
     sponsor = incarnation = None
     if version == 3:
-        expiry_slot, _salt = reader.read_integer(), reader.read_integer()
+        expiry_slot, salt = reader.read_integer(), reader.read_integer()
         digest = hash_bytes(b"meterchain/transaction-id/v1", reader.get_bytes_since(start))
         max_cpu_us, incarnation = reader.read_integer(), reader.read_integer(4)
     else:
-        max_cpu_us, expiry_slot, _salt = (reader.read_integer() for _ in range(3))
+        max_cpu_us, expiry_slot, salt = (reader.read_integer() for _ in range(3))
     if version > 1:
         sponsor = reader.read_name() if reader.read_integer(1) else None
         for _ in range(call_count):
@@ -324,6 +329,7 @@ def read_signed_transaction(reader: Reader) -> Transaction:
         size_bytes=reader.offset - start,
         sponsor=sponsor,
         incarnation=incarnation,
+        salt=salt,
         leading_calls=leading_calls,
         passkey_count=sum(len(public_key) > 64 for public_key in public_keys),
         has_invalid_assertion=not all(is_valid for _, is_valid in authorizations),

@@ -44,6 +44,8 @@ def check_reads(model: ChainModel, exchanges: list[Exchange]) -> None:
             model.prizes.check_call_read(exchange, f"{exchange.request}: {subject}")
         elif exchange.kind == Kind.OWED_CALLS:
             model.prizes.check_owed_page(exchange, f"{exchange.request}: {subject}")
+        elif exchange.kind == Kind.SCHEDULED_CALLS:
+            model.scheduled_calls.check_page(header, exchange, f"{exchange.request}: {subject}")
         elif exchange.kind == Kind.SUBMIT:
             check_refusal(model, exchange, first_refusals)
 

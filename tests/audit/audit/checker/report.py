@@ -32,6 +32,7 @@ class Promise(StrEnum):
     OWED_CALLS = "G14"
     FEEDS = "G15"
     HISTORY = "G16"
+    SCHEDULED_CALLS = "G17"
     DEFERRED_DRAWS = "G18"
 
 

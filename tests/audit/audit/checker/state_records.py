@@ -28,6 +28,8 @@ class RecordKind(IntEnum):
     OWED_CALL = 8
     SPONSORED_UNPAID = 9
     MISSED_TURNS = 16
+    SCHEDULED_CALL = 17
+    SCHEDULE_QUEUE = 18
     KEY_HOLDER = 25
 
 

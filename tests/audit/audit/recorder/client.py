@@ -29,6 +29,7 @@ PATH_TEMPLATES = {
     Kind.TOPIC_HISTORY: "/v1/history?topic={0}&limit=3",
     Kind.CALL: "/v1/calls/{0}",
     Kind.OWED_CALLS: "/v1/owed-calls?sender={0}&limit=20",
+    Kind.SCHEDULED_CALLS: "/v1/contracts/{0}/scheduled-calls?limit=1000",
 }
 
 

@@ -28,6 +28,7 @@ from audit.recorder.prize_game import PrizeGame
 from audit.recorder.probes import LONG_LIFETIME_SLOTS, SHORT_LIFETIME_SLOTS, Probes
 from audit.recorder.row_watchers import ROW_QUERIES, RowWatcher
 from audit.recorder.sockets import SocketProbes, Subscriber, list_feed_filters
+from audit.recorder.timer_probes import TimerProbes, create_timer_accounts
 
 MAX_THREAD_COUNT = 4096
 MAX_LOAD_SECONDS = 7200
@@ -90,6 +91,7 @@ def record_session(options: RecordingOptions, inject_faults: Callable[[], object
         mutable_accounts = MutableAccounts(devnet_directory, output_directory, prefix)
         stack.callback(mutable_accounts.close)
         game = PrizeGame(devnet_directory, output_directory, prefix)
+        timers = create_timer_accounts(devnet_directory, output_directory, prefix)
         lottery = create_lottery_account(devnet_directory, output_directory, prefix)
         passkey_accounts = PasskeyAccounts(devnet_directory, output_directory, prefix)
         require_progress(nodes)
@@ -109,6 +111,7 @@ def record_session(options: RecordingOptions, inject_faults: Callable[[], object
             + 3 * [SocketProbes(probes).list_scenarios()]
             + [LotteryProbes(GameProbes(probes, game), lottery).list_scenarios()]
             + 2 * [HistoryProbes(probes, options.earlier_ids).list_scenarios()]
+            + 2 * [TimerProbes(GameProbes(probes, game), timers).list_scenarios()]
         )
         clients = [
             executor.submit(probes.run_scenarios, scenarios, Random(f"{options.seed}/{index}"))
