@@ -2,6 +2,7 @@
 
 from collections import Counter
 from dataclasses import dataclass
+from functools import partial
 
 from audit.checker.deployments import DeploymentModel
 from audit.checker.epochs import EpochModel
@@ -208,7 +209,8 @@ class ChainModel:
         if not transaction.is_scheduled:
             self.keys.check_authorization(header, transaction)
         self.deployments.check_call(header, transaction, receipt)
-        self.roles.check_restrictions(transaction, receipt)
+        has_code = partial(self.has_code, slot=header.slot)
+        self.roles.check_restrictions(transaction, receipt, has_code)
         self.charge_payer(header, transaction, receipt)
         self.prizes.apply_entry(header, transaction, receipt)
         if transaction.contract == "system" and transaction.action in DELEGATED_ACTIONS:
@@ -221,9 +223,12 @@ class ChainModel:
         ):
             self.apply_transfers(transaction, receipt)
 
+    def has_code(self, contract: str, slot: int) -> bool:
+        return bool(self.deployments.list_activated(contract, slot))
+
     def find_wait_reason(self, contract: str, slot: int) -> str | None:
         """Returns why the due calls of `contract` do not run."""
-        if contract in self.roles.paused:
+        if contract in self.roles.paused and self.has_code(contract, slot):
             return "contract_paused"
         if contract in self.roles.banned:
             return "account_banned"

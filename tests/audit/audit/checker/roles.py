@@ -1,6 +1,6 @@
 """Follows roles, bans and pauses, and checks who may use the operator's rights."""
 
-from collections.abc import Container
+from collections.abc import Callable, Container
 
 from audit.checker.formats import (
     RESOURCE_ERROR_CODES,
@@ -44,7 +44,11 @@ class RoleModel:
         else:
             names.discard(name)
 
-    def check_restrictions(self, transaction: Transaction, receipt: Receipt) -> None:
+    def check_restrictions(
+        self, transaction: Transaction, receipt: Receipt, has_code: Callable[[str], bool]
+    ) -> None:
+        """A contract can be paused before its first deployment is active."""
+        is_unknown = receipt.error_code == "unknown_contract" and not has_code(transaction.contract)
         is_banned = transaction.sender in self.banned
         template = "{} is in a block, but its sender is banned"
         self.report.require(Promise.ROLES, not is_banned, template, transaction.id)
@@ -52,7 +56,7 @@ class RoleModel:
             self.report.require_equal(
                 Promise.ROLES,
                 receipt.error_code == "contract_paused",
-                any(call.contract in self.paused for call in transaction.calls),
+                any(call.contract in self.paused for call in transaction.calls) and not is_unknown,
                 "whether {} failed as contract_paused",
                 transaction.id,
             )

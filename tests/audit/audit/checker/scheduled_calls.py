@@ -59,9 +59,9 @@ class ScheduledCallModel:
         for contract in self.queues:
             calls = self.list_calls(contract)
             if calls and calls[0][1].due_slot <= slot:
-                reason = self.find_wait_reason(contract, slot)
-                self.report.coverage[f"due calls that wait: {reason}"] += reason is not None
-                if reason is None:
+                if reason := self.find_wait_reason(contract, slot):
+                    self.report.coverage[f"due calls that wait: {reason}"] += 1
+                else:
                     order = compute_order(self.parent_seed, contract)
                     candidates.append((weights.get(contract, 0), order, contract, calls[0][0]))
         return min(candidates)[2:] if candidates else None
