@@ -86,12 +86,17 @@ fn resend_from_another_gateway_finds_a_block_that_the_mempool_lacks() {
         let transaction = sign_transfer(&fixture, "player0");
         let results = (fixture.follower).submit_batch("", std::slice::from_ref(&transaction));
         assert_eq!(results.await.unwrap()[0]["status"], "pending");
-        fixture
-            .follower
-            .publish_block(std::slice::from_ref(&transaction));
-        fixture.wait_for_gateway(&gateway).await;
-        let results = gateway.server.submit_batch("", &[transaction]);
-        assert_eq!(results.await.unwrap()[0]["status"], "final");
+        let mut socket = gateway.server.open_socket("").await;
+        socket
+            .start_subscription(0, json!({ "receipts": "none" }))
+            .await;
+        let block = (fixture.follower).certify_block(std::slice::from_ref(&transaction));
+        socket.receive_message("block").await;
+        socket.submit_transaction(&transaction).await;
+        let is_lookup = |request: &Request| matches!(request, Request::LookUp(_));
+        wait_until(async || count_requests(&gateway.relays[0], is_lookup) > 0).await;
+        fixture.follower.apply_block(&block);
+        assert_eq!(socket.receive_message("result").await["status"], "final");
     });
 }
 
