@@ -104,6 +104,12 @@ test("subscriptions on both transports and the history select the same events by
       { from: "player3", to: "market", amount: 10n },
       { from: "player2", to: "player3", amount: 6n },
     ]);
+    const matches = await collectItems(
+      token.subscribeMatchingEvents("transferred", { ...range, topic: "player3" }),
+    );
+    expect(matches.map(({ data, receipt: { id, slot } }) => ({ data, id, slot }))).toEqual(
+      events.map(({ data, receipt: { id, slot } }) => ({ data, id, slot })),
+    );
     const { transactions } = await client.getTopicHistory("player3", {
       contract: "token",
       event: "transferred",

@@ -90,6 +90,7 @@ impl PlayerReceipt {
             cpu_us: self.cpu_us,
             charged_us: self.charged_us,
             failed_call_count: self.failed_calls.len(),
+            events: None,
         }
     }
 }

@@ -9,6 +9,7 @@ mod keys;
 mod models;
 mod node_client;
 mod node_url;
+mod row_watch;
 mod scheduled_calls;
 mod socket;
 mod submission;
@@ -19,11 +20,13 @@ pub use client::{ATTEMPTS_PER_URL, Client, DEFAULT_LIFETIME_SLOTS};
 pub use consistency::select_transaction_incarnation;
 pub use error::ClientError;
 pub use meterchain_models::{CallInfo, CallReceipt, OwedCall, ScheduledCall, ScheduledCallPage};
+pub use meterchain_models::{RowUpdate, SubscribeRowsRequest};
 pub use models::{
     AccountInfo, AccountTotals, ActionTotal, ApiError, ChainInfo, ContractInfo, CpuUsage,
     Deployment, HeaderPage, HeaderSummary, NodeStatus, ReceiptSummary, RoleInfo, Simulation,
     TransactionResult, TransactionStatus,
 };
 pub use node_client::{MAX_BATCH_SIZE, NodeClient, Protocol, encode_transaction};
+pub use row_watch::RowWatch;
 pub use socket::Socket;
 pub use tickets::list_ticket_ids;

@@ -55,6 +55,10 @@ pub struct BriefReceipt {
     #[serde(default, skip_serializing_if = "is_zero")]
     #[schema(required = false)]
     pub failed_call_count: usize,
+    /// Present with `events=matching`: its events that match the subscription's filter.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub events: Option<Vec<Event>>,
 }
 
 fn is_zero(count: &usize) -> bool {

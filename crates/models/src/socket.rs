@@ -137,9 +137,20 @@ pub struct SubscribeRequest {
     /// The form of the receipts. The default is `full`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub receipts: Option<ReceiptDetail>,
+    /// Sends brief receipts with only their matching events, in place of `receipts`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub events: Option<EventSelection>,
     /// Omits the blocks that have no matching receipt. The default is false.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub skip_empty: Option<bool>,
+}
+
+/// The `events` parameter of a subscription.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum EventSelection {
+    /// The events that match `contract`, `event` and `topic`.
+    Matching,
 }
 
 /// A message from the node.

@@ -222,6 +222,8 @@ export interface components {
       cpu_us: number;
       /** @description Null if the transaction executed. */
       error_code: string | null;
+      /** @description Present with `events=matching`: its events that match the subscription's filter. */
+      events?: components["schemas"]["Event"][];
       /** @description How many of its calls after a draw did not execute. Absent if there is none. */
       failed_call_count?: number;
       /**
@@ -356,6 +358,7 @@ export interface components {
           after?: components["schemas"]["BlockReference"] | null;
           contract?: components["schemas"]["Name"] | null;
           event?: components["schemas"]["Name"] | null;
+          events?: components["schemas"]["EventSelection"] | null;
           /**
            * Format: uint64
            * @description The first block. The default is the next final one.
@@ -592,6 +595,11 @@ export interface components {
       /** @description The values of its topic fields, as the filter `topic` takes them. */
       topics: string[];
     };
+    /**
+     * @description The `events` parameter of a subscription.
+     * @enum {string}
+     */
+    EventSelection: "matching";
     /** @description A call after a draw that failed. It wrote nothing, and from protocol version 3 on it stays owed. */
     FailedCall: {
       /** @description Why it failed. */
@@ -1500,6 +1508,7 @@ export interface components {
       after?: components["schemas"]["BlockReference"] | null;
       contract?: components["schemas"]["Name"] | null;
       event?: components["schemas"]["Name"] | null;
+      events?: components["schemas"]["EventSelection"] | null;
       /**
        * Format: uint64
        * @description The first block. The default is the next final one.

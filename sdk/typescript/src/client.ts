@@ -31,6 +31,7 @@ import type {
   ChainInfo,
   ContractInfo,
   EpochInfo,
+  EventBlock,
   Json,
   JsonAction,
   KeyHolders,
@@ -574,6 +575,21 @@ export class Client {
     ...options
   }: SubscriptionOptions & ReceiptFilter = {}): AsyncGenerator<Block> {
     return this.#streamBlocks({ sender, contract, action, event, topic: formatTopic(topic) }, options);
+  }
+
+  /** Like {@link subscribeBlocks}, with brief receipts that have only the matching events. */
+  subscribeMatchingEvents({
+    sender,
+    contract,
+    action,
+    event,
+    topic,
+    ...options
+  }: SubscriptionOptions & ReceiptFilter = {}): AsyncGenerator<EventBlock> {
+    return this.#streamBlocks(
+      { sender, contract, action, event, topic: formatTopic(topic), events: "matching" },
+      options,
+    );
   }
 
   /** Like {@link subscribeBlocks}, without receipts. */

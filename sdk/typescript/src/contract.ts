@@ -21,7 +21,7 @@ import type { Client } from "./client.js";
 import type { DeploymentCache } from "./deployments.js";
 import { AbiError, ApiError, ExecutionError, UndecodableResultError } from "./errors.js";
 import type { Signer } from "./keys.js";
-import type { Action, FailedCall, Proof, Receipt } from "./models.js";
+import type { Action, EventReceipt, FailedCall, Proof, Receipt } from "./models.js";
 import type { SendOptions } from "./planner.js";
 import { type StateRootSource, verifyRowProof } from "./proof.js";
 import { checkRange } from "./ranges.js";
@@ -191,7 +191,7 @@ export class Contract<A extends Abi = Abi> {
 
   /** Returns the data of this contract's events `event` in `receipt`, or only of those that have `topic`. */
   getEvents<Name extends EventName<A>>(
-    receipt: Receipt,
+    receipt: Pick<Receipt, "height" | "events">,
     event: Name,
     topic?: TopicValue,
   ): EventData<A, Name>[] {
@@ -215,6 +215,19 @@ export class Contract<A extends Abi = Abi> {
     for await (const block of this.#client.subscribeBlocks({ ...options, contract: this.name, event })) {
       for (const receipt of block.transactions)
         for (const data of this.getEvents(receipt, event, options.topic)) yield { data, receipt };
+    }
+  }
+
+  /** Like {@link subscribeEvents}, but the node sends only the matching events instead of whole receipts. */
+  async *subscribeMatchingEvents<Name extends EventName<A>>(
+    event: Name,
+    options: SubscriptionOptions & { sender?: string; topic?: TopicValue } = {},
+  ): AsyncGenerator<{ data: EventData<A, Name>; receipt: EventReceipt & Pick<Receipt, "slot"> }> {
+    getDeclaration(this.abi, "events", event);
+    const blocks = this.#client.subscribeMatchingEvents({ ...options, contract: this.name, event });
+    for await (const { slot, transactions } of blocks) {
+      for (const receipt of transactions)
+        for (const data of this.getEvents(receipt, event)) yield { data, receipt: { ...receipt, slot } };
     }
   }
 

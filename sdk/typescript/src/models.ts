@@ -48,6 +48,13 @@ export interface Block extends BlockSummary {
 }
 
 export type KeyHolders = Schemas["KeyHolders"];
+/** The outcome and the bill of a transaction, with those of its events that match a subscription. */
+export type EventReceipt = Schemas["BriefReceipt"] & Pick<Receipt, "id" | "events">;
+
+export interface EventBlock extends BlockSummary {
+  transactions: EventReceipt[];
+}
+
 export type AccountKey = Schemas["AccountKey"];
 export type Account = Omit<Schemas["AccountInfo"], "proof">;
 export type UsageWindow = Pick<Account["cpu"], "allowance_us" | "scaled_usage" | "last_charged_slot">;

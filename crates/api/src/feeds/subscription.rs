@@ -19,7 +19,7 @@ use crate::feeds::subscription_wait::{LeasedJson, SubscriptionWait, TopicRange, 
 use crate::feeds::transaction_filter::TransactionFilter;
 use crate::limits::{Lease, Resource};
 use crate::queries::branch_check::{check_cached_block, check_incarnation};
-use crate::queries::indexed_block::{IndexedBlock, is_large_receipt};
+use crate::queries::indexed_block::{IndexedBlock, ReceiptForm};
 use crate::queries::postings::FilterKey;
 use crate::queries::receipts::ReceiptDecoder;
 
@@ -36,6 +36,8 @@ pub struct Subscription {
     interests: SmallVec<[Interest; 2]>,
     filter: TransactionFilter,
     detail: ReceiptDetail,
+    /// Whether each brief receipt has its matching events.
+    has_events: bool,
     should_skip_empty: bool,
     /// The first block that has been neither sent whole nor skipped.
     next_height: u64,
@@ -161,7 +163,15 @@ impl Subscription {
             contract: filter.contract,
             event: filter.event,
         });
-        let detail = request.receipts.unwrap_or_default();
+        let detail = match (request.events, request.receipts) {
+            (None, detail) => detail.unwrap_or_default(),
+            (Some(_), None | Some(ReceiptDetail::Brief)) => ReceiptDetail::Brief,
+            (Some(_), _) => {
+                return Err(ApiError::malformed(
+                    "receipts: expected `brief` with `events`",
+                ));
+            }
+        };
         let remote = (context.source.get_upstream()).map(|upstream| {
             Box::new(RemoteFeed::new(
                 upstream.clone(),
@@ -189,6 +199,7 @@ impl Subscription {
             interests,
             filter,
             detail,
+            has_events: request.events.is_some(),
             remote,
             should_skip_empty,
             next_height,
@@ -313,13 +324,11 @@ impl Subscription {
                 let index = self
                     .filter
                     .find_match(&context.source, &block, start_index)?;
-                if let Some(index) = index.filter(|index| self.needs_read_thread(&block, *index)) {
-                    let detail = self.detail;
-                    return Ok(self.start_wait(WaitCause::LargeReceipt {
-                        block,
-                        index,
-                        detail,
-                    }));
+                if let Some(index) = index {
+                    let form = self.select_form(&block, index)?;
+                    if self.needs_read_thread(&block, index, &form) {
+                        return Ok(self.start_wait(WaitCause::LargeReceipt { block, index, form }));
+                    }
                 }
                 if index.is_some() || !self.should_skip_empty {
                     return (self.encode_chunk(&block, index, write_prefix)).map(Step::Chunk);
@@ -392,8 +401,16 @@ impl Subscription {
         Step::Blocked
     }
 
-    fn needs_read_thread(&self, block: &IndexedBlock, index: usize) -> bool {
-        self.large_receipt.is_none() && is_large_receipt(&block.block.entries[index], self.detail)
+    fn select_form(&self, block: &IndexedBlock, index: usize) -> ApiResult<ReceiptForm> {
+        if !self.has_events {
+            return Ok(ReceiptForm::Detail(self.detail));
+        }
+        let indexes = (self.filter).iter_events(&self.caller.context.source, block, index)?;
+        Ok(ReceiptForm::Events(indexes.collect()))
+    }
+
+    fn needs_read_thread(&self, block: &IndexedBlock, index: usize, form: &ReceiptForm) -> bool {
+        self.large_receipt.is_none() && form.is_large(&block.block.entries[index])
     }
 
     fn get_key(&self) -> Option<FilterKey> {
@@ -425,14 +442,15 @@ impl Subscription {
             }
             let head = context.source.get_head();
             while let Some(current_index) = index.filter(|_| text.len() <= CHUNK_BYTES) {
-                if self.needs_read_thread(block, current_index) {
+                let form = self.select_form(block, current_index)?;
+                if self.needs_read_thread(block, current_index, &form) {
                     break;
                 }
                 if let Some((receipt, _lease)) = self.large_receipt.take() {
                     text.extend_from_slice(&receipt);
                 } else {
                     let mut decoder = ReceiptDecoder::new(&context.source.abis, &head.chain_state);
-                    block.append_receipt(&mut text, current_index, self.detail, &mut decoder);
+                    block.append_receipt(&mut text, current_index, &form, &mut decoder);
                 }
                 index = self
                     .filter

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::{MaybeDone, maybe_done};
-use meterchain_models::{BlockReference, ReceiptDetail};
+use meterchain_models::BlockReference;
 use meterchain_types::Name;
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
@@ -22,7 +22,7 @@ use crate::limits::{Lease, Resource};
 use crate::link::{BlockSearch, Selector};
 use crate::queries::branch_check::{check_cached_block, check_stored_block, report_mismatch};
 use crate::queries::final_head::FinalHead;
-use crate::queries::indexed_block::IndexedBlock;
+use crate::queries::indexed_block::{IndexedBlock, ReceiptForm};
 use crate::queries::postings::FilterField;
 use crate::queries::receipts::ReceiptDecoder;
 
@@ -47,7 +47,7 @@ pub enum WaitCause {
     LargeReceipt {
         block: Arc<IndexedBlock>,
         index: usize,
-        detail: ReceiptDetail,
+        form: ReceiptForm,
     },
 }
 
@@ -143,13 +143,9 @@ async fn resolve_cause(
             *retained_block = Some(caller.load_stored_block(height, field).await?);
         }
         WaitCause::RemoteBlock(search) => output.search = Some(fetch_block(caller, search).await?),
-        WaitCause::LargeReceipt {
-            block,
-            index,
-            detail,
-        } => {
+        WaitCause::LargeReceipt { block, index, form } => {
             let encode =
-                move |caller: &Caller| encode_large_receipt(caller, block.clone(), index, detail);
+                move |caller: &Caller| encode_large_receipt(caller, block.clone(), index, &form);
             let (block, receipt) = caller.run_subscription_read(None, encode).await?;
             (*retained_block, output.large_receipt) = (Some(block), Some(receipt));
         }
@@ -222,12 +218,12 @@ fn encode_large_receipt(
     }: &Caller,
     block: Arc<IndexedBlock>,
     index: usize,
-    detail: ReceiptDetail,
+    form: &ReceiptForm,
 ) -> ApiResult<(Arc<IndexedBlock>, LeasedJson)> {
     connection.block_for_room()?;
     let (head, mut text) = (context.source.get_head(), Vec::new());
     let mut decoder = ReceiptDecoder::new(&context.source.abis, &head.chain_state);
-    block.append_receipt(&mut text, index, detail, &mut decoder);
+    block.append_receipt(&mut text, index, form, &mut decoder);
     let lease = connection.acquire_lease(Resource::Bytes, text.len());
     Ok((block, (text, lease)))
 }

@@ -3,6 +3,7 @@
 use meterchain_types::{LocalFault, Name};
 use smallvec::SmallVec;
 
+use crate::queries::event_topics::EventIndexes;
 use crate::queries::indexed_block::IndexedBlock;
 use crate::queries::postings::{FilterField, FilterKey, Postings};
 use crate::queries::state_source::StateSource;
@@ -90,25 +91,28 @@ impl TransactionFilter {
         {
             return Ok(true);
         }
-        for event in &entry.receipt.events {
-            if !matches(self.contract, event.contract) || !matches(self.event, event.name) {
-                continue;
-            }
-            let Some(topic) = &self.topic else {
-                return Ok(true);
-            };
-            let (head, slot) = (source.get_head(), block.block.header.slot);
-            let abi = (source.abis).load_receipt_abi(&head.chain_state, event.contract, slot)?;
-            let mut has_topic = false;
-            if let Some(abi) = abi {
-                abi.visit_topics(event.name.as_str(), &event.data, |value| {
-                    has_topic |= value == topic;
-                });
-            }
-            if has_topic {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        Ok(self.iter_events(source, block, index)?.next().is_some())
+    }
+
+    /// Returns the indexes of the matching events of the entry at `index`.
+    pub fn iter_events(
+        &self,
+        source: &StateSource,
+        block: &IndexedBlock,
+        index: usize,
+    ) -> Result<impl Iterator<Item = usize>, LocalFault> {
+        let events = &block.block.entries[index].receipt.events;
+        let (all_indexes, topic_indexes) = match &self.topic {
+            Some(topic) => (
+                0..0,
+                (block.event_topics).find_events(source, &block.block, index, topic)?,
+            ),
+            None => (0..events.len(), EventIndexes::new()),
+        };
+        Ok(all_indexes.chain(topic_indexes).filter(|index| {
+            self.contract
+                .is_none_or(|name| name == events[*index].contract)
+                && self.event.is_none_or(|name| name == events[*index].name)
+        }))
     }
 }

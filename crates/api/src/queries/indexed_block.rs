@@ -8,11 +8,12 @@ use ahash::HashMap;
 use meterchain_models::ReceiptDetail;
 use meterchain_storage::BlockTotals;
 use meterchain_types::{
-    Block, BlockEntry, Certificate, FinalBlock, LocalFault, Name, ReceiptTree, TransactionId,
+    Block, BlockEntry, Certificate, Event, FinalBlock, LocalFault, Name, ReceiptTree, TransactionId,
 };
 
 use crate::link::ProvenBlock;
 use crate::payload::append_json;
+use crate::queries::event_topics::EventTopics;
 use crate::queries::postings::{FilterField, Postings};
 use crate::queries::receipts::{FinalEntry, ReceiptDecoder, summarize_block};
 
@@ -21,6 +22,14 @@ const MAX_CACHED_RECEIPT_BYTES: usize = 2 << 10;
 /// The memory of an entry beyond its variable-length fields, with its share of the indexes.
 const ENTRY_OVERHEAD_BYTES: usize = 1 << 10;
 const MAX_INLINE_ENTRY_BYTES: usize = 8 << 10;
+
+/// What a subscription gets of one receipt.
+#[derive(Clone)]
+pub enum ReceiptForm {
+    Detail(ReceiptDetail),
+    /// The brief form with the events at these indexes.
+    Events(Vec<usize>),
+}
 
 type ReceiptTexts = Box<[OnceLock<Box<[u8]>>]>;
 
@@ -36,6 +45,7 @@ pub struct IndexedBlock {
     byte_count: OnceLock<usize>,
     indexes_by_id: OnceLock<HashMap<TransactionId, usize>>,
     postings: [OnceLock<Arc<Postings>>; FilterField::ALL.len()],
+    pub event_topics: EventTopics,
     summary_text: OnceLock<Vec<u8>>,
     full_receipts: OnceLock<ReceiptTexts>,
     brief_receipts: OnceLock<ReceiptTexts>,
@@ -74,6 +84,7 @@ impl IndexedBlock {
             byte_count: OnceLock::new(),
             indexes_by_id: OnceLock::new(),
             postings: Default::default(),
+            event_topics: EventTopics::default(),
             summary_text: OnceLock::new(),
             full_receipts: OnceLock::new(),
             brief_receipts: OnceLock::new(),
@@ -177,10 +188,17 @@ impl IndexedBlock {
         &self,
         output: &mut Vec<u8>,
         index: usize,
-        detail: ReceiptDetail,
+        form: &ReceiptForm,
         decoder: &mut ReceiptDecoder<'_>,
     ) {
         let entries = &self.block.entries;
+        let entry = FinalEntry::new(&self.block, &entries[index]);
+        let detail = match form {
+            ReceiptForm::Detail(detail) => *detail,
+            ReceiptForm::Events(indexes) => {
+                return append_json(output, &decoder.select_events(entry, indexes));
+            }
+        };
         let texts = match detail {
             ReceiptDetail::Full => &self.full_receipts,
             _ => &self.brief_receipts,
@@ -189,12 +207,31 @@ impl IndexedBlock {
         if let Some(text) = text.get() {
             return output.extend_from_slice(text);
         }
-        let (start, entry) = (output.len(), FinalEntry::new(&self.block, &entries[index]));
+        let start = output.len();
         append_json(output, &decoder.select_block_receipt(entry, detail));
         if output.len() - start <= MAX_CACHED_RECEIPT_BYTES {
             text.get_or_init(|| output[start..].into());
         }
     }
+}
+
+impl ReceiptForm {
+    /// See [`is_large_receipt`].
+    pub fn is_large(&self, entry: &BlockEntry) -> bool {
+        match self {
+            Self::Detail(detail) => is_large_receipt(entry, *detail),
+            Self::Events(indexes) => {
+                let events = indexes.iter().map(|index| &entry.receipt.events[*index]);
+                estimate_event_bytes(events) > MAX_INLINE_ENTRY_BYTES
+            }
+        }
+    }
+}
+
+fn estimate_event_bytes<'a>(events: impl Iterator<Item = &'a Event>) -> usize {
+    events
+        .map(|event| size_of_val(event) + event.data.len())
+        .sum()
 }
 
 /// Returns whether the receipt is decoded on the read threads, whose time and memory are shared fairly.
@@ -209,9 +246,7 @@ pub fn estimate_entry_bytes(
         receipt,
     }: &BlockEntry,
 ) -> usize {
-    let event_bytes: usize = (receipt.events.iter())
-        .map(|event| size_of_val(event) + event.data.len())
-        .sum();
+    let event_bytes = estimate_event_bytes(receipt.events.iter());
     let call_bytes: usize = (receipt.calls.iter())
         .map(|receipt| ENTRY_OVERHEAD_BYTES + receipt.call.args.len())
         .sum();

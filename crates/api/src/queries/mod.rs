@@ -4,6 +4,7 @@ pub(crate) mod abi_cache;
 pub(crate) mod block_cache;
 pub(crate) mod block_loader;
 pub(crate) mod branch_check;
+pub(crate) mod event_topics;
 pub(crate) mod final_head;
 pub(crate) mod head_state;
 pub(crate) mod indexed_block;

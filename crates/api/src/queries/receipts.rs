@@ -100,6 +100,22 @@ impl<'a> ReceiptDecoder<'a> {
         receipt
     }
 
+    /// Returns the brief receipt of a block with the events at `event_indexes`.
+    pub fn select_events(
+        &mut self,
+        entry: FinalEntry<'_>,
+        event_indexes: &[usize],
+    ) -> Option<SelectedReceipt> {
+        let mut receipt = self.select_block_receipt(entry, ReceiptDetail::Brief);
+        if let Some(SelectedReceipt::Brief(receipt)) = &mut receipt {
+            let events = event_indexes
+                .iter()
+                .map(|index| &entry.entry.receipt.events[*index]);
+            receipt.events = Some(self.decode_events(events, entry.slot));
+        }
+        receipt
+    }
+
     pub fn select_receipt(
         &mut self,
         entry: FinalEntry<'_>,
@@ -118,6 +134,7 @@ impl<'a> ReceiptDecoder<'a> {
                 cpu_us: receipt.cpu_us,
                 charged_us: receipt.charged_us(),
                 failed_call_count: receipt.iter_failed_calls().count(),
+                events: None,
             })),
             ReceiptDetail::None => None,
         }
@@ -287,7 +304,11 @@ impl<'a> ReceiptDecoder<'a> {
         self.decode_bytes(abi.as_deref(), action, args, Abi::write_args)
     }
 
-    fn decode_events(&mut self, events: &[Event], slot: u64) -> Vec<models::Event> {
+    fn decode_events<'e>(
+        &mut self,
+        events: impl IntoIterator<Item = &'e Event>,
+        slot: u64,
+    ) -> Vec<models::Event> {
         let decode_event = |event: &Event| {
             let abi = self.find_abi(event.contract, slot);
             let (data, data_hex) = match Ticket::from_event(event) {
@@ -309,7 +330,7 @@ impl<'a> ReceiptDecoder<'a> {
                 topics,
             }
         };
-        events.iter().map(decode_event).collect()
+        events.into_iter().map(decode_event).collect()
     }
 
     /// Returns the data of the event that commits `ticket`.

@@ -178,3 +178,73 @@ fn inverted_and_future_ranges_are_refused() {
         }
     });
 }
+
+/// Returns a module whose action `pay` emits `paid` for each byte of its arguments, and then `done`.
+fn create_payout_module() -> Vec<u8> {
+    let fields = json!([{ "name": "to", "type": "u8" }]);
+    let events = ["done", "paid"].map(|name| json!({ "name": name, "fields": fields }));
+    let text = format!(
+        r#"(module
+            (import "meterchain" "read_args" (func $read_args (param i32 i32) (result i32)))
+            (import "meterchain" "emit_event" (func $emit (param i32 i32 i32 i32)))
+            (memory (export "memory") 1)
+            (data (i32.const 0) "paiddone")
+            (func (export "pay") (local $count i32)
+                (local.set $count (call $read_args (i32.const 8) (i32.const 512)))
+                (loop
+                    (call $emit (i32.const 0) (i32.const 4) (i32.add (local.get $count) (i32.const 7)) (i32.const 1))
+                    (br_if 0 (local.tee $count (i32.sub (local.get $count) (i32.const 1)))))
+                (call $emit (i32.const 4) (i32.const 4) (i32.const 8) (i32.const 1)))
+            (@custom "meterchain.abi" {:?})
+            (@custom "meterchain.topics" {:?}))"#,
+        json!({ "version": 1, "events": events }).to_string(),
+        json!({ "done": ["to"], "paid": ["to"] }).to_string(),
+    );
+    wat::parse_str(text).unwrap()
+}
+
+#[test]
+fn feed_of_matching_events_has_exactly_those_of_the_full_receipts() {
+    run_test(async |mut server| {
+        deploy_module(&mut server, create_payout_module());
+        let payouts =
+            [vec![7, 1, 7], (0..=255).collect(), vec![7; 300], vec![2]].map(|recipients| {
+                let mut call =
+                    (server.chain).create_transaction("player0", "probe", "pay", recipients);
+                call.max_cpu_us = 50_000;
+                server.chain.sign_transaction(call)
+            });
+        let height = server.finalize_block(&payouts).block.header.height;
+        let read_receipts = async |query: String| {
+            let path = format!("/v1/stream?from_height={height}&to_height={height}&{query}");
+            let mut blocks = read_blocks(server.build_get(&path).send().await.unwrap()).await;
+            blocks[0]["transactions"].take().as_array().unwrap().clone()
+        };
+        for (filter, expected_counts) in [
+            ("topic=7", vec![3, 1, 301]),
+            ("topic=7&event=paid", vec![2, 1, 300]),
+            ("event=done", vec![1; 4]),
+            ("sender=player0", vec![4, 257, 301, 2]),
+        ] {
+            let mut expected = read_receipts(format!("{filter}&receipts=brief")).await;
+            for (brief, mut full) in expected.iter_mut().zip(read_receipts(filter.into()).await) {
+                brief["events"] = full["events"].take();
+                brief["events"].as_array_mut().unwrap().retain(|event| {
+                    (!filter.contains("topic") || event["topics"][0] == "7")
+                        && (!filter.contains("event")
+                            || filter.ends_with(event["name"].as_str().unwrap()))
+                });
+            }
+            let counts = expected
+                .iter()
+                .map(|receipt| receipt["events"].as_array().unwrap().len());
+            assert_eq!(Vec::from_iter(counts), expected_counts);
+            assert_eq!(
+                read_receipts(format!("{filter}&events=matching")).await,
+                expected
+            );
+        }
+        let request = server.build_get("/v1/stream?events=matching&receipts=full");
+        assert_eq!(get_error(request).await, "400 malformed");
+    });
+}

@@ -1,12 +1,13 @@
-//! `contract query`: prints a contract's ABI or its rows.
+//! `contract query`: prints a contract's ABI or its rows, or follows those.
 
 use anyhow::Result;
 use meterchain_abi::Type;
+use meterchain_client::SubscribeRowsRequest;
 use meterchain_types::Name;
 use serde_json::{Value, json};
 
 use crate::options::NetworkOptions;
-use crate::output::{Output, format_table, print_json};
+use crate::output::{Output, format_table, print_json, print_text};
 
 const MAX_PAGE_SIZE: usize = 1_000;
 
@@ -22,6 +23,12 @@ pub struct QueryOptions {
     /// The maximum number of rows
     #[arg(long, default_value_t = 100)]
     limit: usize,
+    /// Lists the rows from the greatest key down
+    #[arg(long, requires = "table")]
+    reverse: bool,
+    /// Keeps running, and prints one JSON line for the rows and for each final block's changes to them
+    #[arg(long, requires = "table")]
+    watch: bool,
     /// Prints the ABI as a TypeScript module, from which the client infers its types
     #[arg(long, conflicts_with = "table")]
     typescript: bool,
@@ -62,6 +69,17 @@ impl QueryOptions {
             (table.parse_key_parts(&text), text)
         };
         table.encode_key_prefix(&key_parts)?;
+        if self.watch {
+            let mut watch = network.client.watch_rows(SubscribeRowsRequest {
+                prefix: Some(key_parts.into()),
+                limit: Some(self.limit.try_into().unwrap_or(u32::MAX)),
+                reverse: Some(self.reverse),
+                ..SubscribeRowsRequest::for_table(0, self.contract, table_name)
+            });
+            loop {
+                print_text(json!(watch.receive_update().await?))?;
+            }
+        }
         let path = format!("/v1/contracts/{}/tables/{table_name}/rows", self.contract);
         if !key_parts.is_empty() && key_parts.len() == table.key.len() {
             let row: Value = network.client.get_json(&format!("{path}/{key}")).await?;
@@ -71,6 +89,7 @@ impl QueryOptions {
 
         let (mut rows, mut next_cursor) = (Vec::new(), Some(String::new()));
         let mut height_query = String::new();
+        let order_query = if self.reverse { "&reverse=true" } else { "" };
         while let Some(cursor) = &next_cursor
             && rows.len() < self.limit
         {
@@ -78,7 +97,7 @@ impl QueryOptions {
             let page: RowPage = network
                 .client
                 .get_json(&format!(
-                    "{path}?prefix={key}&limit={limit}&cursor={cursor}{height_query}"
+                    "{path}?prefix={key}&limit={limit}&cursor={cursor}{height_query}{order_query}"
                 ))
                 .await?;
             height_query = format!("&height={}", page.height);

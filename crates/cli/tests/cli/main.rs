@@ -45,3 +45,4 @@ mod tls;
 mod tx;
 mod upgrade_checks;
 mod verify;
+mod watched_rows;

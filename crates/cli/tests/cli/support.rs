@@ -102,6 +102,10 @@ impl Process {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
     }
 
+    pub fn read_stdout(&self) -> String {
+        std::fs::read_to_string(&self.stdout).unwrap()
+    }
+
     pub fn read_stderr(&self) -> String {
         std::fs::read_to_string(&self.stderr).unwrap()
     }
@@ -114,7 +118,7 @@ impl Process {
         let exit_code = self.child.wait().unwrap().code();
         Completion {
             exit_code,
-            stdout: std::fs::read_to_string(&self.stdout).unwrap(),
+            stdout: self.read_stdout(),
             stderr: self.read_stderr(),
         }
     }

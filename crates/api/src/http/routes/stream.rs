@@ -11,7 +11,8 @@ use axum::http::{HeaderMap, HeaderName, header};
 use axum::response::IntoResponse;
 use futures::stream;
 use meterchain_models::{
-    BlockReference, ErrorResponse, InvalidBlockReference, ReceiptDetail, SubscribeRequest, schema,
+    BlockReference, ErrorResponse, EventSelection, InvalidBlockReference, ReceiptDetail,
+    SubscribeRequest, schema,
 };
 use meterchain_types::Name;
 use serde::Deserialize;
@@ -56,6 +57,8 @@ pub struct StreamOptions {
     /// Only receipts with an event that has this value in a topic field.
     topic: Option<String>,
     receipts: Option<ReceiptDetail>,
+    /// Send brief receipts with only their matching events, in place of `receipts`.
+    events: Option<EventSelection>,
     /// Omit the blocks that have no matching receipt.
     skip_empty: Option<bool>,
 }
@@ -118,6 +121,7 @@ pub async fn stream_blocks(
         event: options.event,
         topic: options.topic,
         receipts: options.receipts,
+        events: options.events,
         skip_empty: options.skip_empty,
     };
     // Without a start of its own, a client needs an id to resume from before the first block.
