@@ -178,7 +178,8 @@ test("watched rows show an index's top, and a balance that a nested call has cha
   const balances = (await watcher.loadContract("token")).watchRows("balances", { key: ["player3"], signal });
   const market = await watcher.loadContract("market");
   const leaders = market.watchRows("by_revenue", { limit: 1, reverse: true, signal });
-  const [id] = (await callAction("player3", "market", "open_chest", {})).value as [bigint];
+  const { value: id, receipt: commit } = await callAction("player3", "market", "open_chest", {});
+  await (await client.loadContract("market")).waitForSettlement(commit, "reveal_chest");
   await callAction("player3", "market", "offer_item", { id, price: 4_000 });
   await watcher.getStatus();
   const [before] = await Promise.all([balances.next(), leaders.next()]);
