@@ -82,7 +82,13 @@ impl ViewTracker {
         let outcomes = &mut self.0.lock().outcomes;
         update(outcomes.entry(round).or_default());
         if outcomes.len() > MAX_OUTCOME_COUNT {
-            outcomes.pop_first();
+            // Any number of views can be lost after a block that this node must still replay.
+            let is_lost = |outcome: &Outcome| outcome.is_nullified && !outcome.is_final;
+            let lost = outcomes.iter().find(|(_, outcome)| is_lost(outcome));
+            match lost.map(|(round, _)| *round).filter(|lost| *lost != round) {
+                Some(lost_round) => drop(outcomes.remove(&lost_round)),
+                None => drop(outcomes.pop_first()),
+            }
         }
     }
 
@@ -172,5 +178,14 @@ mod tests {
                 (1..=8).filter(|view| tracker.is_abandoned(create_round(*view), elapsed_ns));
             assert_eq!(Vec::from_iter(views), expected_views);
         }
+    }
+
+    #[test]
+    fn lost_views_do_not_displace_an_unskippable_block() {
+        let (tracker, create_round) = (ViewTracker::default(), |view| Round { epoch: 0, view });
+        tracker.record_notarization(create_round(1));
+        (2..200).for_each(|view| tracker.record_nullification(create_round(view)));
+        tracker.record_entry(create_round(200));
+        assert!(!tracker.is_abandoned(create_round(1), u64::MAX));
     }
 }
