@@ -79,6 +79,10 @@ Four producers shared eight cores with `bench`, which sent 4,000 `arcade` calls 
 | None | | 281, 525 ms |
 | 100,000 that each write a row | Median 2,919; 81,722 in the 14 s, so about 17 s for all | 302, 547 ms |
 | 5,000 endless loops | 2 or 3, each `cpu_exceeded` | 296, 543 ms |
+| 5,000 endless loops of dependent loads in 2 MiB (development build) | 3 or 4, each `cpu_exceeded` | 279, 524 ms |
+
+On such a network, with a development build and no other load, `season` paid 10,000 players in the 9 blocks after its end: one call that
+scheduled the rest, and 100 calls of 100 transfers, with bills of up to 7.0 ms. The keeper took 10.5 s. Nothing was measured on minimum hardware or with a cold disk.
 
 
 ## What went wrong
@@ -87,3 +91,6 @@ Four producers shared eight cores with `bench`, which sent 4,000 `arcade` calls 
   little more than the mandatory share. My first simulation test passed without the fix, because its calls took no time and finished in one step.
 - The devnet test deployed `token` over `season` and expected a refusal, but the deployment succeeded. With a shared `CARGO_TARGET_DIR`, Cargo
   reported one project as fresh although the other had replaced its file, so `contract deploy` sent the wrong module. Each project now has a subdirectory.
+- The audit's first run failed in its own model, which expected `contract_paused` from a contract that was paused before its first deployment was active. The chain
+  answers `unknown_contract` there, as it did before.
+- The binary embeds a list of the SDK's files for `contract new`. I added two files without listing them, so new projects did not build for some commits.
