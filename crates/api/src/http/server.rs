@@ -16,7 +16,7 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
-use tokio::task::{JoinSet, yield_now};
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tower::{Layer, ServiceExt};
 use tower_http::cors::CorsLayer;
@@ -41,9 +41,6 @@ const CLEANUP_INTERVAL: Duration = Duration::from_secs(30);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The kernel lowers it to `net.core.somaxconn`. Players reconnect all at once after an outage.
 const ACCEPT_BACKLOG: i32 = 65_535;
-/// The connections that start in one pass over the ready tasks. Each pass delivers one batch of
-/// receipts, so a burst of handshakes must not lengthen it.
-const ACCEPT_BATCH_SIZE: u64 = 4;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Beyond this many excess connections, further ones are closed without a response.
@@ -156,10 +153,7 @@ impl Server {
         }
         let connections = &self.context.connections;
         let refusal_slots = Arc::new(Semaphore::new(MAX_REFUSING_CONNECTIONS));
-        for accepted_count in 1u64.. {
-            if accepted_count.is_multiple_of(ACCEPT_BATCH_SIZE) {
-                yield_now().await;
-            }
+        loop {
             connections.wait_for_room(Resource::Connections).await;
             let (socket, address) = match listener.accept().await {
                 Ok(accepted) => accepted,
