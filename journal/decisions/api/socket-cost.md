@@ -52,10 +52,13 @@ part was about 180 MB, and I did not find out why. Recent blocks add memory with
 | Build | Moved players | Its own players |
 |---|---|---|
 | At ae5e6048 | 1.25, 1.46, 1.52 s | 0.77, 0.97, 1.04 s |
-| At 0841c9e0, which accepts 4 connections in each pass over the ready tasks | 2.51, 2.66, 2.26 s | 1.06, 1.06, 0.95 s |
+| Later, with batched reads and other changes of the gateway (two runs, not alternated) | 1.75, 1.89 s | 1.32, 1.42 s |
+| That build, accepting 4 connections in each pass over the ready tasks (0841c9e0) | 2.51, 2.66, 2.26 s | 1.06, 1.06, 0.95 s |
 
-I guessed that handshakes lengthen each pass, and so delay receipts, which leave 32 to a pass. Pacing them did not help the connected players, and was
-removed. The two builds also differ in how a gateway batches its reads. **A burst of this size still costs the others up to half a second.** A reconnection takes about six writes.
+Handshakes lengthen each pass, and so delay receipts, which leave 32 to a pass. I removed the pacing after comparing only the first and the last
+row, and concluded wrongly that it helps nobody. The middle row shows a trade-off: it saves the connected players 0.35 s and costs the moved
+ones 0.7 s, so it stays out. Why the middle row is slower than the first is not known.
+**A burst of this size still costs the others up to 0.9 s.** A reconnection takes about six writes.
 
 With 18,000 sockets the generator itself was the bottleneck: 65% of its time was in `connect`, presumably searching for a free ephemeral port.
 
