@@ -1,7 +1,7 @@
 """Checks that a node marks answers from an old block as stale, and refuses nothing from one."""
 
 from audit.checker.report import Promise, Report
-from audit.checker.responses import get_error_code, get_head_height
+from audit.checker.responses import get_head_height, get_transaction_result
 from audit.checker.timeline import NodeTimeline
 from audit.record import Exchange, Kind
 
@@ -10,7 +10,7 @@ MAX_AGE_MS = 5_000
 AGE_TOLERANCE_MS = 1_000
 # A transaction of the recorder is malformed only under an earlier protocol version.
 STATE_ERROR_CODES = (
-    "allowance_exceeded", "pending_limit", "invalid_signature", "invalid_max_cpu",
+    "allowance_exceeded", "pending_limit", "invalid_max_cpu",
     "expiry_too_far", "unknown_account", "account_banned", "contract_paused", "not_sponsored",
     "abi_mismatch", "unpaid_charges", "malformed",
 )  # fmt: skip
@@ -43,11 +43,19 @@ def check_staleness(report: Report, exchanges: list[Exchange]) -> None:
                 " is not marked stale"
             )
             report.require(Promise.STALENESS, exchange.is_stale, template, exchange)
-        if get_error_code(exchange) in STATE_ERROR_CODES:
+        if is_refusal_from_state(exchange):
             is_fresh = not is_old(head_height or exchange.height, exchange)
             report.require(Promise.STALENESS, is_fresh, "refusal from stale state: {}", exchange)
         if exchange.http_status == 200:
             check_headers(report, exchange, exchange.height, head_height)
+
+
+def is_refusal_from_state(exchange: Exchange) -> bool:
+    error = (get_transaction_result(exchange) or {}).get("error", {})
+    # A signature that does not verify is refused without a read, and so names no account.
+    if error.get("code") == "invalid_signature":
+        return bool(error.get("details") != {})
+    return error.get("code") in STATE_ERROR_CODES
 
 
 def check_headers(report: Report, exchange: Exchange, height: int, head_height: int | None) -> None:
