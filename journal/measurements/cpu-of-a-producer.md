@@ -40,7 +40,14 @@ Cells are thousands a second. The live runs offer more than the capacity, for 7 
 | `verify` on 8 cores | 190, 192, 179 | 174, 185, 183 | 220 |
 | CPU on 4 × 7, µs | 61, 60, 59 | 58, 57, 58 | |
 
-**Two cores became 8% slower.** 012c42f8 polled, bound its threads and faulted pages in early there too, which it no longer does. How much of the loss that repairs, and how much belongs to the new features, was within the noise of a second comparison.
+**Two cores became 8% slower, and 4% of that remains.** 012c42f8 polled, bound its threads and faulted pages in early there too. 1e3364fa does not, and ran alternately
+with 89b9b43d on another such machine. The rest was not divided between the pool and the new features.
+
+| Run | 89b9b43d | 1e3364fa |
+|---|---|---|
+| 7 × 2, offered 36 for 6 s, thousands a second | 28.6, 30.9, 31.3 | 27.7, 29.7, 30.0 |
+| 21 producers and 4 followers on the 32 cores, 4,000 a second for 15 s: p50; p99 in ms | 292–295; 536–539 | 294–297; 538–541 |
+| An idle follower with 2,000 accounts, resident MiB | 49 | 53 |
 
 2 producers with 7 cores held 100,000 a second for 6 s in five of six runs, with a p99 of 647 to 685 ms. Minting 100,000 rows a second for 12 s on 4 × 7 cores had a p99 of 513, 510 and 512 ms, with the state in memory.
 
