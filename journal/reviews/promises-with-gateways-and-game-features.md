@@ -38,6 +38,8 @@ which in an upgrade start around the switch to version 5. It ended with `meterch
 Gateways gave 69,653 of those answers, and 9,156 whole receipts. The records also hold 15,440 transactions of several calls, 2,275 of a passkey, 12,237 refusals
 for a scope or an assertion, 761 authentications of which 372 had to fail, 15,087 states of row subscriptions and 8,859 reads of rows.
 
+Two more runs on 4fd51f6e, which has all fixes, repeated the recoveries and the five producers: 12 faults, 12,254 receipts, 19,972 answers and no violation.
+
 The checker reported each of five faults planted in a record: a skipped timer, a second settlement, a lost change of rows, a lost block of a feed, and a call
 beyond its scope.
 
@@ -54,9 +56,10 @@ The arcade of 0.4.0 has no table `leaderboard`, so two subscribers of each upgra
 | Reading that fix | It took an unseen nullification for an endorsement, so a faulty leader's slow block could occupy a voter for minutes | Fixed in 82e05215 |
 | Reading the second fix | 64 lost views evicted the notarization, which cancelled each new attempt at once | Fixed in 2507abd1 |
 | Reading | A running gateway accepted any height under any known epoch, so a faulty follower with a quorum of retired keys could forge receipts and rows | Fixed in 4e1afe90 |
-| Runs | A starting gateway reported height 0 with a wrong block id and a state root of zeros, marked as stale | Fixed in 8cc4478c, and absent from the four later runs |
+| Runs | A starting gateway reported height 0 with a wrong block id and a state root of zeros, marked as stale | Fixed in 8cc4478c, and absent from the six later runs |
 | Runs | Raw blocks became private, which stops a backup job of 0.4.0 that uses the public address | The changelog has the upgrade step |
 | Runs | A sole producer that is restored from a snapshot makes blocks, but is not ready until one of its seeds answers | Safe, and now documented |
+| Runs | In three records, 35 refusals that depend on the state came in responses with `Meterchain-Stale: true`, at the time of a pause, a partition or a throttled link | Not explained. The node may have been stale at another moment of the request than the admission, which would keep G10. No record shows the block's age |
 
 The review found no new way in which a draw's outcome decides whether it stands. A notarized view does not expire early, and a skip still uses nothing of the previous view.
 
@@ -69,6 +72,9 @@ Up to f93ff25f, the guarantees lose no promise. P4 now says that a rejected sche
 | The audit accepts a status that is neither ready nor stale, if `first_height` is above 0 | Looser, as the new readiness requires. Ready and stale still fails. The end state is stricter: producers need block 0 without an extra wait |
 | The audit's `fill_disk`, `halt_chain` and local durability leave gateways out | Right, since they store no block |
 | The audit does not compare the root of a block of rejections while tickets have records | Looser in those blocks, which can write the queue's records |
+| Nor that of a block with a scheduled call | Right: a rejected attempt writes its backoff, and the model compares its queues with the dump |
+| A paused contract may fail as `unknown_contract` | Only while the model has no active code for it |
+| A stale node may answer `invalid_signature` with empty details | Right: in the one record examined, only passkey signatures got that form, and each refusal for a key or a scope named the account |
 | `archive_restore` waits for a writer's restart before the archive returns | The assertions are the same |
 | The client's pauses under overload are 3,333 to 5,000 ms at the limit, not at least 5,000 | A changed behaviour, and the test is now exact |
 | The reveal example is no longer compared with the guide | The guide's new example is |
