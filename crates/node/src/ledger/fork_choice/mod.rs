@@ -500,15 +500,15 @@ impl ForkChoice {
         let queried = (self.queries.iter())
             .filter_map(|query| Some((query.block_id, query.round()?)))
             .filter(move |(_, round)| *round >= entered_round)
-            .chain(self.list_unskippable_blocks());
+            .chain(self.find_unskippable_block());
         let streamed = self.rounds.get_streamed_header(entered_round);
         queried.chain(streamed.map(|header| (header.parent_id, entered_round)))
     }
 
-    /// Returns the notarized blocks that neither a nullification nor a later certificate has passed.
-    fn list_unskippable_blocks(&self) -> impl Iterator<Item = (Hash, Round)> {
+    /// Returns the latest notarized block that neither a nullification nor a later certificate has passed.
+    fn find_unskippable_block(&self) -> Option<(Hash, Round)> {
         let certified_round = self.certificates.keys().next_back().copied();
-        (self.rounds.list_unskippable()).filter(move |(_, round)| Some(*round) > certified_round)
+        (self.rounds.find_unskippable()).filter(|(_, round)| Some(*round) > certified_round)
     }
 
     fn list_awaited_blocks(
@@ -527,7 +527,7 @@ impl ForkChoice {
             };
             (view.parent_id, round)
         });
-        (queried.chain(certified).chain(parent)).chain(self.list_unskippable_blocks())
+        (queried.chain(certified).chain(parent)).chain(self.find_unskippable_block())
     }
 
     fn get_final_round(&self) -> Round {

@@ -63,11 +63,12 @@ impl Rounds {
         self.statuses.entry(round).or_default().notarized_id = Some(block_id);
     }
 
-    /// Returns the notarized blocks, with their rounds, that no leader can skip without a nullification.
-    pub fn list_unskippable(&self) -> impl Iterator<Item = (Hash, Round)> {
-        (self.statuses.iter())
+    /// Returns the latest notarized block, with its round, that no leader can skip without a
+    /// nullification. The earlier ones are its ancestors.
+    pub fn find_unskippable(&self) -> Option<(Hash, Round)> {
+        (self.statuses.iter().rev())
             .filter(|(_, status)| !status.is_nullified)
-            .filter_map(|(round, status)| Some((status.notarized_id?, *round)))
+            .find_map(|(round, status)| Some((status.notarized_id?, *round)))
     }
 
     pub fn record_nullification(&mut self, round: Round) {
