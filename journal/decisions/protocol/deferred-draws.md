@@ -55,7 +55,7 @@ A settlement has 200 bytes. A leader gains little from threads there, because it
 
 On a devnet of 4 producers, 40 of 40 calls of the template's `guess` were settled in the block after their commit. The whole `contract call` took
 0.61 to 1.54 s, with a median of 0.86 s, in a debug build on an overloaded machine. A simulation test requires the next block for 90% of the tickets
-with 7 producers, both in one region and in three. No real network between regions was measured, nor the throughput of T1 before and after.
+with 7 producers, both in one region and in three. No real network between regions was measured, nor the latency of ordinary calls before and after.
 
 ## The adversary, and what it misses
 
