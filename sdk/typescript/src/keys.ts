@@ -41,11 +41,15 @@ export interface Signer {
 export class SecretKey implements SigningKey {
   readonly #seed: Uint8Array;
   readonly publicKey: string;
-  readonly needsPrompt = false;
 
   private constructor(seed: Uint8Array) {
     this.#seed = seed;
     this.publicKey = hex.encode(ed25519.getPublicKey(seed));
+  }
+
+  /** A getter, so that the key's JSON has only `publicKey`. */
+  get needsPrompt(): boolean {
+    return false;
   }
 
   static generate(): SecretKey {
