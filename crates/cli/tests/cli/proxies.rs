@@ -154,14 +154,31 @@ impl Proxy {
 
     /// Returns the status, the value of `Meterchain-Stale`, and the body if it is JSON.
     fn send_request(&self, request: reqwest::RequestBuilder) -> (u16, Option<bool>, Value) {
+        self.try_send_request(request).unwrap()
+    }
+
+    fn try_send_request(
+        &self,
+        request: reqwest::RequestBuilder,
+    ) -> reqwest::Result<(u16, Option<bool>, Value)> {
         RUNTIME.block_on(async {
-            let response = request.send().await.unwrap();
+            let response = request.send().await?;
             let is_stale =
                 (response.headers().get("meterchain-stale")).map(|value| value == "true");
             let status = response.status().as_u16();
-            let body = serde_json::from_slice(&response.bytes().await.unwrap());
-            (status, is_stale, body.unwrap_or_default())
+            let body = serde_json::from_slice(&response.bytes().await?);
+            Ok((status, is_stale, body.unwrap_or_default()))
         })
+    }
+
+    /// Waits for a stale answer. If a backend loses its last server during a request on a reused
+    /// connection, HAProxy closes that connection instead of answering 503.
+    #[track_caller]
+    fn wait_for_stale_read(&self) {
+        wait_until("reads are stale", || {
+            let request = self.client.get(format!("{}/v1/accounts/player0", self.url));
+            matches!(self.try_send_request(request), Ok((200, Some(true), _)))
+        });
     }
 
     fn read_account(&self) -> (u16, Option<bool>) {
@@ -278,9 +295,7 @@ fn every_proxy_avoids_stale_draining_and_dead_followers() {
     // Only the stale f0 is left.
     let signed = devnet.sign_requests(&[create_request("player0", "roll", json!({}))]);
     for proxy in &proxies {
-        wait_until("the proxy falls back to f0", || {
-            proxy.read_account() == (200, Some(true))
-        });
+        proxy.wait_for_stale_read();
         let (status, is_stale, body) = proxy.submit_signed(&signed[0], "");
         assert_eq!((status, is_stale), (200, Some(true)), "{body}");
         assert!(proxy.open_socket("").is_none());
@@ -300,8 +315,8 @@ fn gateway_proxy_prefers_any_fresh_gateway_and_then_a_follower() {
     });
     let proxy = Proxy::start(ProxyKind::GatewayHaproxy, &devnet, &urls);
     let is_gateway = || {
-        let (status, _, body) =
-            proxy.send_request(proxy.client.get(format!("{}/v1/status", proxy.url)));
+        let request = proxy.client.get(format!("{}/v1/status", proxy.url));
+        let (status, _, body) = proxy.try_send_request(request).ok()?;
         (status == 200).then(|| body["followers"].is_array())
     };
     proxy.check_players_are_served(&devnet);
@@ -316,9 +331,7 @@ fn gateway_proxy_prefers_any_fresh_gateway_and_then_a_follower() {
     wait_until("the gateway answers", || is_gateway() == Some(true));
 
     devnet.run_verb("kill p0");
-    wait_until("reads are stale", || {
-        proxy.read_account() == (200, Some(true))
-    });
+    proxy.wait_for_stale_read();
 }
 
 /// Starts a server that is ready, and closes the connection of each submission without an answer.
