@@ -13,6 +13,7 @@ use crate::error::{LinkError, Violation};
 use crate::shared::{CALL_TIMEOUT, Session, Shared};
 use crate::state::ProvenState;
 use crate::state_reads::create_request;
+use crate::submissions::resubmit_transactions;
 
 /// A correct follower is never this far ahead of the state that it has announced.
 const MAX_UNAPPLIED_BLOCK_COUNT: usize = 64;
@@ -75,6 +76,12 @@ impl Publisher<'_> {
         let mut interests = shared.interests.lock();
         (proven.block.entries.iter())
             .for_each(|entry| interests.remove_final_id(&entry.transaction.id()));
+        if is_jump {
+            // The skipped blocks can hold any of them.
+            let pending = Vec::from_iter(interests.list_pending_transactions().cloned());
+            let session = self.session.clone();
+            tokio::spawn(resubmit_transactions(shared.clone(), session, pending));
+        }
         shared
             .metrics
             .entries

@@ -63,12 +63,28 @@ impl Interests {
         self.ids.entry(id).or_default().call_count += 1;
     }
 
-    pub fn finish_submission(&mut self, transaction: SignedTransaction, admission: &Admission) {
-        if let Some(watched) = self.ids.get_mut(&transaction.id()) {
-            watched.call_count = watched.call_count.saturating_sub(1);
-            if matches!(admission, Admission::Pending) {
-                watched.admitted = Some(transaction);
+    /// `admission` is `None` if no follower has answered.
+    pub fn finish_submission(
+        &mut self,
+        transaction: SignedTransaction,
+        admission: Option<&Admission>,
+    ) {
+        // The transaction's block can overtake the reply, and a lookup can then watch the id again.
+        let watched = self.ids.get_mut(&transaction.id());
+        if let Some(watched) = watched.filter(|watched| watched.call_count > 0) {
+            watched.call_count -= 1;
+            match admission {
+                Some(Admission::Pending) => watched.admitted = Some(transaction),
+                Some(Admission::Unknown) => watched.admitted = None,
+                Some(Admission::Refused(_)) | None => {}
             }
+        }
+    }
+
+    /// Stops counting and resubmitting the transaction `id`. Its watchers keep their interest.
+    pub fn forget_admission(&mut self, id: &TransactionId) {
+        if let Some(watched) = self.ids.get_mut(id) {
+            watched.admitted = None;
         }
     }
 

@@ -97,15 +97,16 @@ async fn send_batch(shared: Arc<Shared>, batch: Batch, min_heights: MinHeights) 
     let call = shared.call_follower(request, CALL_TIMEOUT, |reply| {
         check_admissions(reply, count)
     });
-    // A follower can have admitted a batch without answering.
-    let admissions = (call.await).unwrap_or_else(|_| vec![Admission::Unknown; count]);
+    let reply = call.await.ok();
     {
         let mut interests = shared.interests.lock();
-        for (transaction, admission) in transactions.into_iter().zip(&admissions) {
-            interests.finish_submission(transaction, admission);
+        let mut admissions = reply.iter().flatten();
+        for transaction in transactions {
+            interests.finish_submission(transaction, admissions.next());
         }
     }
-    let mut admissions = admissions.into_iter();
+    // A follower can have admitted a batch without answering.
+    let mut admissions = (reply.unwrap_or_else(|| vec![Admission::Unknown; count])).into_iter();
     for (count, sender) in batch.senders {
         drop(sender.send(admissions.by_ref().take(count).collect()));
     }
@@ -118,8 +119,9 @@ fn check_admissions(reply: Reply, count: usize) -> Result<Vec<Admission>, LinkEr
     }
 }
 
-/// Gives a new active follower the `transactions` that its predecessors have admitted. No client
-/// learns of a refusal, because the predecessor may have passed the transaction on.
+/// Submits admitted `transactions` again, after a failover or skipped blocks, and forgets those that
+/// are decided or invalid. No client learns of a refusal, because the follower that has admitted the
+/// transaction may have passed it on.
 pub async fn resubmit_transactions(
     shared: Arc<Shared>,
     session: Arc<Session>,
@@ -139,15 +141,20 @@ pub async fn resubmit_transactions(
         });
         let (mut calls, mut retries) = (FuturesUnordered::from_iter(calls), Vec::new());
         while let Some((chunk, admissions)) = calls.next().await {
+            let mut interests = shared.interests.lock();
             for (transaction, admission) in chunk.iter().zip(admissions.unwrap_or_default()) {
-                if let Admission::Refused(error) = admission
-                    && ApiError::from(error).body.retryable
-                {
-                    retries.push(transaction.clone());
+                match admission {
+                    Admission::Pending => {}
+                    Admission::Refused(error) if ApiError::from(error.clone()).body.retryable => {
+                        retries.push(transaction.clone());
+                    }
+                    _ => interests.forget_admission(&transaction.id()),
                 }
             }
         }
         drop(calls);
+        let pending_count = shared.interests.lock().list_pending_transactions().count();
+        (shared.metrics.pending_transactions).set(pending_count as i64);
         sleep(RESUBMISSION_INTERVAL).await;
         let interests = shared.interests.lock();
         retries.retain(|transaction| interests.is_pending(&transaction.id()));

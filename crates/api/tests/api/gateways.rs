@@ -329,6 +329,42 @@ fn gateway_that_has_missed_many_blocks_finds_its_receipts_and_feeds() {
 }
 
 #[test]
+fn transaction_of_a_skipped_block_stops_being_pending() {
+    for has_failover in [true, false] {
+        run_gateway_test(Rules::V5, async |mut fixture| {
+            let gateway = fixture.start_ready_gateway().await;
+            let transactions = ["player0", "player1"].map(|name| sign_transfer(&fixture, name));
+            let results = gateway.server.submit_batch("", &transactions);
+            assert_eq!(results.await.unwrap()[1]["status"], "pending");
+            let has_pending_count = async |count: usize| {
+                gateway.server.get_json("/v1/status").await["pending_count"] == count
+            };
+            fixture.follower.finalize_block(&[]);
+            wait_until(async || has_pending_count(2).await).await;
+
+            let skipped = &transactions[..1];
+            if has_failover {
+                gateway.relays[0].set_filter(|_| false);
+                fixture.follower.finalize_block(skipped);
+                fixture.follower.finalize_empty_blocks(20);
+                gateway.enable_standby();
+                wait_until(async || !gateway.get_follower(1).await["name"].is_null()).await;
+                fixture.follower.finalize_block(&[]);
+            } else {
+                let follower = &mut fixture.follower;
+                let mut blocks = vec![follower.chain.append_final_block(skipped)];
+                blocks.extend((0..20).map(|_| follower.chain.append_final_block(&[])));
+                let last = (blocks.pop().unwrap(), follower.chain.head.clone());
+                follower.history.append_final(&blocks).unwrap();
+                follower.apply_block(&last);
+            }
+            fixture.wait_for_gateway(&gateway).await;
+            wait_until(async || has_pending_count(1).await).await;
+        });
+    }
+}
+
+#[test]
 fn forged_block_is_refused_and_another_follower_gives_the_true_receipt() {
     type Forgery = fn(&mut meterchain_api::link::ProvenBlock);
     let forgeries: [(Forgery, &str); 3] = [
