@@ -36,10 +36,17 @@ def require_status(devnet: Devnet, nodes: list[str], field: str, minimum: int) -
         raise AuditError(f"{field} of {nodes} did not reach {minimum}")
 
 
+def require_first_height_zero(devnet: Devnet, node: str) -> None:
+    if first_height := devnet.nodes.fetch_json(node, "/v1/status")["first_height"]:
+        raise AuditError(f"{node} deleted the unarchived blocks below {first_height}")
+
+
 def require_first_blocks(devnet: Devnet) -> None:
-    for node in (WRITER, READER):
-        if first_height := devnet.nodes.fetch_json(node, "/v1/status")["first_height"]:
-            raise AuditError(f"{node} deleted the unarchived blocks below {first_height}")
+    """The writer gives no block before it is ready, for which it needs those of the reader."""
+    for node in (READER, WRITER):
+        require_first_height_zero(devnet, node)
+        require_status(devnet, [node], "ready", True)
+        require_first_height_zero(devnet, node)
         devnet.nodes.fetch_bytes(node, "/v1/blocks/1/raw")
 
 
@@ -76,9 +83,11 @@ def fall_behind_without_archive(devnet: Devnet) -> None:
         edit_config(devnet, node, r"\[storage\]", f"[storage]\n{PRUNING_SETTING}")
     devnet.run_verb("start", PRUNING_PRODUCERS)
     require_status(devnet, PRUNING_PRODUCERS, "first_height", 2 * WRITER_HEIGHT)
-    for verb, node in (("resume", WRITER), ("start", READER)):
-        devnet.run_verb(verb, [node])
-        time.sleep(PRUNING_SECONDS)
+    devnet.run_verb("resume", [WRITER])
+    time.sleep(PRUNING_SECONDS)
+    devnet.run_verb("start", [READER])
+    require_status(devnet, [READER], "ready", True)
+    time.sleep(PRUNING_SECONDS)
     require_first_blocks(devnet)
     devnet.run_verb("start", [COMPLETE_PRODUCER])
 

@@ -258,7 +258,7 @@ def wipe_all_producers(devnet: Devnet, random: Random) -> None:
         devnet.wipe_disk(node)
     devnet.run_verb("heal", [])
     devnet.run_verb("start", producers)
-    wait_until(lambda: min(fetch_heights(devnet, producers)) >= height)
+    wait_until(lambda: min(fetch_heights(devnet, devnet.nodes.names)) >= height)
     time.sleep(5)
     if set(heights := fetch_heights(devnet, devnet.nodes.names)) != {height}:
         raise AuditError(f"expected a halt at height {height}, but the nodes are at {heights}")
