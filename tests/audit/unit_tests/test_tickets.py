@@ -3,20 +3,38 @@
 import unittest
 from dataclasses import replace
 
+from py_arkworks_bls12381 import G2Point, Scalar
+
 from audit.checker.formats import DrawTerms, Event, Receipt, Transaction, hash_bytes
 from audit.checker.report import Promise, Report
+from audit.checker.threshold import hash_message
 from audit.checker.tickets import LIFETIME_SLOTS, MAX_FINAL_AGE_BLOCKS, TicketModel
 from audit.record import SETTLE_ACTION
 from audit.recorder.encoding import encode_integer, encode_name
 from unit_tests.fixture import create_block
 
-SIGNATURE = bytes(range(48))
-SEED = hash_bytes(b"meterchain/ticket-seed/v1", SIGNATURE)
+CHAIN_ID = bytes(range(32))
+SECRET_KEY = Scalar(7)
+PUBLIC_KEY = (G2Point() * SECRET_KEY).to_compressed_bytes()
 COMMIT = Transaction("11" * 32, "ann", "lottery", "place_bet", b"", 1, 1, [], False, 0, None)
 HEADER, NEXT_HEADER = (
     replace(create_block(height, []).header, protocol_version=5) for height in (1, 2)
 )
 WINNING_RECEIPT = Receipt(None, 1, 0, 0, [], [], [b"\xff" * 8])
+
+
+def sign_request(height: int = HEADER.height, secret_key: Scalar = SECRET_KEY) -> bytes:
+    domain = b"meterchain/seed-request/v1"
+    message = hash_bytes(domain, CHAIN_ID, encode_integer(height), HEADER.seed)
+    return (hash_message(message) * secret_key).to_compressed_bytes()
+
+
+def compute_seed(signature: bytes) -> bytes:
+    return hash_bytes(b"meterchain/ticket-seed/v1", signature)
+
+
+SIGNATURE = sign_request()
+SEED = compute_seed(SIGNATURE)
 
 
 def compute_ticket_id(index: int) -> str:
@@ -28,6 +46,8 @@ class TicketModelTest(unittest.TestCase):
     def setUp(self) -> None:
         self.report = Report()
         self.model = TicketModel(self.report, set())
+        genesis = replace(HEADER, height=0, parent_id=CHAIN_ID.hex())
+        self.model.finish_block(genesis, changes_keys=False, public_key=PUBLIC_KEY)
         call = b"".join(map(encode_name, ("ann", "lottery", SETTLE_ACTION))) + bytes(4)
         events = [
             Event("system", "ticket", bytes.fromhex(compute_ticket_id(index)) + call + bytes(8))
@@ -36,11 +56,11 @@ class TicketModelTest(unittest.TestCase):
         self.model.apply_commits(HEADER, COMMIT, Receipt(None, 1, 1, 0, [], [], [], events=events))
 
     def finish_block(self, *, changes_keys: bool = False) -> bool:
-        return self.model.finish_block(HEADER, changes_keys=changes_keys, has_keys=True)
+        return self.model.finish_block(HEADER, changes_keys=changes_keys, public_key=PUBLIC_KEY)
 
-    def record_seed(self) -> None:
-        terms = DrawTerms("", SEED, 0)
-        record = replace(COMMIT, contract="system", args=encode_integer(1) + SIGNATURE, draw=terms)
+    def record_seed(self, signature: bytes = SIGNATURE) -> None:
+        terms = DrawTerms("", compute_seed(signature), 0)
+        record = replace(COMMIT, contract="system", args=encode_integer(1) + signature, draw=terms)
         self.model.apply_draw_entry(NEXT_HEADER, record, terms, replace(WINNING_RECEIPT, draws=[]))
 
     def settle_ticket(
@@ -65,6 +85,13 @@ class TicketModelTest(unittest.TestCase):
         self.record_seed()
         self.assert_violation_count(2)
 
+    def test_seed_needs_the_signature_of_its_request(self) -> None:
+        for signature in (sign_request(height=2), sign_request(secret_key=Scalar(8)), bytes(48)):
+            self.setUp()
+            self.finish_block()
+            self.record_seed(signature)
+            self.assert_violation_count(1)
+
     def test_settlement_needs_its_turn_and_its_seed(self) -> None:
         self.finish_block()
         self.record_seed()
@@ -83,7 +110,7 @@ class TicketModelTest(unittest.TestCase):
 
     def test_ticket_needs_protocol_version_5(self) -> None:
         header = replace(HEADER, protocol_version=4)
-        self.model.finish_block(header, changes_keys=False, has_keys=False)
+        self.model.finish_block(header, changes_keys=False, public_key=None)
         self.assert_violation_count(1)
 
     def test_ticket_must_not_stay_pending(self) -> None:

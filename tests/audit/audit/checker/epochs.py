@@ -20,10 +20,11 @@ class EpochModel:
         names = [producer["name"] for producer in producers]
         self.current = Epoch(names, genesis["parameters"], genesis["protocol_version"])
         self.current.producer_keys = [key["public_key"] + key["seed_key"] for key in producers]
-        # The sets of producers' keys that have draw keys.
-        self.dealt_sets = (
-            {frozenset(self.current.producer_keys)} if "draw_keys" in genesis else set()
-        )
+        # The public key of the latest dealing for each set of producers' keys.
+        self.draw_keys: dict[frozenset[str], bytes] = {}
+        if "draw_keys" in genesis:
+            public_key = bytes.fromhex(genesis["draw_keys"]["polynomial"][0])
+            self.draw_keys[frozenset(self.current.producer_keys)] = public_key
         self.scheduled: Epoch | None = None
         self.history = [self.current]
         self.all_producers = set(names)
@@ -45,11 +46,12 @@ class EpochModel:
     def record_dealing(self, reader: Reader) -> None:
         """Reads the start of `DrawKeys`, which are for the current or the scheduled producers."""
         producers_hash = reader.read_fixed(32)
+        polynomial = [reader.read_fixed(96) for _ in reader.read_count()]
         for epoch in filter(None, (self.current, self.scheduled)):
             keys = sorted(map(bytes.fromhex, epoch.producer_keys))
             count = len(keys).to_bytes(4, "little")
             if hash_bytes(b"meterchain/producers/v1", count, *keys) == producers_hash:
-                self.dealt_sets.add(frozenset(epoch.producer_keys))
+                self.draw_keys[frozenset(epoch.producer_keys)] = polynomial[0]
 
     def finish_block(self, header: Header, tickets: TicketModel) -> None:
         """Requires that an epoch ends exactly where and as the operator scheduled it."""
@@ -59,7 +61,7 @@ class EpochModel:
         is_postponed = tickets.finish_block(
             header,
             changes_keys=due is not None and frozenset(due.producer_keys) != keys,
-            has_keys=keys in self.dealt_sets,
+            public_key=self.draw_keys.get(keys),
         )
         is_last = due is not None and not is_postponed
         if due and is_last:

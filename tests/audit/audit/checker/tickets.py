@@ -1,7 +1,4 @@
-"""A model of deferred draws, which follows each ticket from its commit to its settlement.
-
-It checks that one signature seeds each block's tickets, but does not verify that signature.
-"""
+"""A model of deferred draws, which follows each ticket from its commit to its settlement."""
 
 from collections import defaultdict, deque
 from dataclasses import dataclass
@@ -19,6 +16,7 @@ from audit.checker.formats import (
     read_call,
 )
 from audit.checker.report import Promise, Report
+from audit.checker.threshold import verify_signature
 from audit.checker.window import divide_rounding_up
 from audit.record import SETTLE_ACTION
 
@@ -75,7 +73,10 @@ class TicketModel:
         self.paused = paused
         self.queues: defaultdict[str, deque[tuple[int, Ticket]]] = defaultdict(deque)
         self.requests: dict[int, bool] = {}
+        self.messages: dict[int, bytes] = {}
         self.seeds: dict[int, bytes] = {}
+        self.chain_id = ""
+        self.public_key: bytes | None = None
         self.has_new_tickets = False
 
     def has_records(self) -> bool:
@@ -113,11 +114,16 @@ class TicketModel:
 
     def apply_seed(self, transaction: Transaction, terms: DrawTerms) -> None:
         reader = Reader(transaction.args)
-        height = reader.read_integer()
-        seed = hash_bytes(b"meterchain/ticket-seed/v1", reader.read_fixed(48))
+        height, signature = reader.read_integer(), reader.read_fixed(48)
+        seed = hash_bytes(b"meterchain/ticket-seed/v1", signature)
         is_requested = self.requests.pop(height, True) is False and terms.seed == seed
         template = "{} records a seed that block {} does not request"
         self.report.require(Promise.DEFERRED_DRAWS, is_requested, template, transaction.id, height)
+        if is_requested:
+            self.report.coverage["threshold signatures"] += 1
+            is_valid = verify_signature(self.public_key or b"", self.messages[height], signature)
+            template = "the signature for block {} is invalid under the producers' draw keys"
+            self.report.require(Promise.DEFERRED_DRAWS, is_valid, template, height)
         self.seeds[height] = seed
 
     def check_settlement(
@@ -138,8 +144,14 @@ class TicketModel:
                 Promise.DEFERRED_DRAWS, [receipt.error_code], error_codes, template, ticket.id
             )
 
-    def finish_block(self, header: Header, *, changes_keys: bool, has_keys: bool) -> bool:
-        """Returns whether a seed of the present keys is missing, which postpones their change."""
+    def finish_block(self, header: Header, *, changes_keys: bool, public_key: bytes | None) -> bool:
+        """Returns whether a seed of the present keys is missing, which postpones their change.
+
+        `public_key` is that of the block's producers, or None if they have no draw keys.
+        """
+        self.public_key = public_key
+        if header.height == 0:
+            self.chain_id = header.parent_id
         if header.protocol_version < FIRST_PROTOCOL_VERSION:
             template = "block {} commits a ticket under protocol version {}"
             details = (header.height, header.protocol_version)
@@ -147,9 +159,15 @@ class TicketModel:
                 Promise.DEFERRED_DRAWS, not self.has_new_tickets, template, *details
             )
         is_postponed = changes_keys and not all(self.requests.values())
-        if has_keys and not changes_keys:
+        if public_key and not changes_keys:
             self.requests = dict.fromkeys(self.requests, False)
         if self.has_new_tickets:
+            self.messages[header.height] = hash_bytes(
+                b"meterchain/seed-request/v1",
+                bytes.fromhex(self.chain_id),
+                header.height.to_bytes(8, "little"),
+                header.seed,
+            )
             self.requests[header.height], self.has_new_tickets = changes_keys, False
         self.report.coverage["blocks that postpone an epoch for a seed"] += is_postponed
         return is_postponed
