@@ -144,7 +144,8 @@ pub enum ErrorCode {
     RoleLimitExceeded,
     /// The producers, the parameters or the schedule have changed since the action was prepared.
     StaleEpochChange,
-    /// `retry_call` or `cancel_call` names a call that is not owed. It needs protocol version 3.
+    /// `retry_call` or `cancel_call` names a call that is not owed, or `cancel_scheduled_call` one that
+    /// is not pending. It needs protocol version 3.
     CallNotOwed,
     /// The account has changed since the action was prepared. It needs protocol version 4.
     StaleAccountChange,

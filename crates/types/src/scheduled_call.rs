@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    ErrorCode, Name, Transaction, TransactionId, TransactionOptions, Version, decode, encode,
+    ErrorCode, Name, SystemAction, Transaction, TransactionId, TransactionOptions, Version, decode,
+    encode,
 };
 
 /// The first byte of [`ScheduledCallId::to_record_key`].
@@ -24,17 +25,41 @@ pub struct ScheduledCallId {
 }
 
 impl Transaction {
-    /// Returns whether it runs a scheduled call, which its sponsor, the contract, pays for. Only a
-    /// block can hold such a transaction, and it has no signature.
+    /// Returns whether it attempts or postpones a scheduled call. Its sponsor, the contract, pays for
+    /// either. Only a block can hold such a transaction, and it has no signature.
     pub fn is_scheduled(&self) -> bool {
         self.sender == Name::SYSTEM && self.options.incarnation.is_some()
+    }
+
+    /// Returns whether it is the result of [`Self::create_postponement`].
+    pub fn is_postponement(&self) -> bool {
+        self.is_scheduled() && self.contract == Name::SYSTEM
+    }
+
+    /// Returns the transaction that follows this attempt of a scheduled call if it was rejected, and so
+    /// could neither move the call nor pay. Its bill is `attempt_cpu_us`.
+    pub fn create_postponement(&self, attempt_id: TransactionId, attempt_cpu_us: u64) -> Self {
+        let action = SystemAction::PostponeCall {
+            contract: self.contract,
+            action: self.action,
+            key: self.salt,
+            attempt_id,
+        };
+        Self {
+            contract: Name::SYSTEM,
+            action: action.name(),
+            args: action.encode_args(),
+            max_cpu_us: attempt_cpu_us,
+            options: self.options.clone(),
+            ..*self
+        }
     }
 }
 
 impl ScheduledCallId {
-    /// Returns the id of the call that `transaction` runs, if it [is scheduled](Transaction::is_scheduled).
+    /// Returns the id of the call that `transaction` attempts, if it attempts one.
     pub fn of_transaction(transaction: &Transaction) -> Option<Self> {
-        transaction.is_scheduled().then_some(Self {
+        (transaction.is_scheduled() && !transaction.is_postponement()).then_some(Self {
             contract: transaction.contract,
             action: transaction.action,
             key: transaction.salt,

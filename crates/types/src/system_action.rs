@@ -7,7 +7,7 @@ use strum::VariantNames;
 
 use crate::{
     AccountKey, CallId, DrawKeys, ErrorCode, Hash, Name, Parameters, PlayerKeyId, Producer, Role,
-    Rules, Sponsorship, SystemRequest, ThresholdSignature, decimal, encode,
+    Rules, Sponsorship, SystemRequest, ThresholdSignature, TransactionId, decimal, encode,
 };
 
 /// A system action. Its name is the variant in snake case and its arguments are the Borsh-encoded fields.
@@ -179,6 +179,28 @@ pub enum SystemAction {
         height: u64,
         /// The producers' threshold signature.
         signature: ThresholdSignature,
+    },
+    /// The chain moves a scheduled call whose attempt overflowed to a later slot. No account can send it.
+    PostponeCall {
+        /// The call's contract.
+        contract: Name,
+        /// Its action.
+        action: Name,
+        /// Its key.
+        #[serde(with = "decimal")]
+        key: u64,
+        /// The rejected attempt, which is the block's previous entry.
+        attempt_id: TransactionId,
+    },
+    /// The operator or the contract's account removes a pending call. It needs protocol version 5.
+    CancelScheduledCall {
+        /// The call's contract.
+        contract: Name,
+        /// Its action.
+        action: Name,
+        /// Its key.
+        #[serde(with = "decimal")]
+        key: u64,
     },
 }
 

@@ -43,9 +43,22 @@ a rotation by height can be steered by adding contracts, and a stored cursor is 
   `cpu_exceeded`, so a producer cannot choose that outcome as it can for a player.
 - **A failed call is repeated,** after a doubling delay. Making it an owed call would bring the keeper back, since somebody has to retry it.
 - **A paused or exhausted contract waits** without entries. Rejections would be free, and 100,000 of them would fill the share.
-- **An overflow is still rejected and free.** Ending its contract's turn would let one player's overflowing calls slow a whole game. The delay, the quota
-  and the eighth bound that work instead.
+- **A call that always fails is repeated hourly** at its contract's cost, so an upgrade that fixes it needs no keeper. The operator can cancel it.
 - **No immediate draws.** Debts ration stalls by postponing a call, which a mandatory one forbids.
+
+## Overflows
+
+An overflow must write no state, but a call that is never moved stays first in its queue.
+
+| Option | Verdict |
+|---|---|
+| The rejected attempt writes its retry record, for free | The first design. It broke the promise, and a contract could use an eighth of every block without paying |
+| The block writes that record at its seal | The same state change under another name, and still free |
+| Nothing is written, and later calls pass it | Each block repeats it for free, and 20 of them fill the mandatory share for ever |
+| The overflow counts as a failure | It is charged, so it is no rejection |
+| **A second transaction postpones the call, and the contract pays the attempt's time for it** | The attempt writes nothing. Calls after a draw work alike: another transaction records the call that overflowed, and pays for it |
+
+The postponement's bill is fixed by the rule instead of measured, because a mandatory entry must not be able to fail.
 
 ## Other queues
 

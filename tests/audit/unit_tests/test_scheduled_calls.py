@@ -7,10 +7,15 @@ from audit.checker.formats import Epoch, Receipt, Transaction
 from audit.checker.report import Report
 from audit.checker.scheduled_calls import ScheduledCallModel
 from audit.record import FIRE_TIMER_ACTION, SET_TIMER_ACTION, TimerMode
+from audit.recorder.encoding import encode_name
 from unit_tests.fixture import GENESIS_SLOT, create_block, create_submission, encode_integer
 
 # Slot 1,002 is a multiple of 3, in which the failing modes fail.
 DUE_SLOT = GENESIS_SLOT + 2
+ERROR_CODES: dict[int, str] = {
+    TimerMode.ABORT: "aborted",
+    TimerMode.OVERFLOW: "arithmetic_overflow",
+}
 
 
 def create_timer(key: int, mode: TimerMode = TimerMode.SUCCEED) -> Transaction:
@@ -37,15 +42,16 @@ class ScheduledCallsTest(TestCase):
     wait_reason: str | None = None
 
     def count_violations(self, *blocks: list[Transaction], fuel: int = 50_000) -> int:
-        """The calls of ABORT in `DUE_SLOT` fail."""
+        """The calls of ABORT and OVERFLOW in `DUE_SLOT` do not execute."""
         report = Report()
         model = ScheduledCallModel(report, lambda _contract, _slot: self.wait_reason)
         epoch = Epoch([], {"max_transaction_cpu_us": 200_000}, 5)
         for height, transactions in enumerate(blocks, 1):
             header = create_block(height, []).header
             for transaction in transactions:
-                is_aborted = header.slot == DUE_SLOT and transaction.args[8] == TimerMode.ABORT
-                receipt = Receipt("aborted" if is_aborted else None, fuel, 1, 0, [], [], [])
+                is_attempt = header.slot == DUE_SLOT and transaction.action == FIRE_TIMER_ACTION
+                error_code = ERROR_CODES.get(transaction.args[8]) if is_attempt else None
+                receipt = Receipt(error_code, fuel, 1, 0, [], [], [])
                 model.apply_entry(header, epoch, transaction, receipt)
             model.finish_block(header)
         return report.violation_counts.total()
@@ -83,3 +89,17 @@ class ScheduledCallsTest(TestCase):
         retry = create_call(1, TimerMode.ABORT, DUE_SLOT + 2)
         self.assertEqual(self.count_violations(*blocks, [], [retry]), 0)
         self.assertTrue(self.count_violations(*blocks, [], []))
+
+    def test_rejected_call_is_not_postponed_or_another_is(self) -> None:
+        timers, attempt = [create_timer(1, TimerMode.OVERFLOW)], create_call(1, TimerMode.OVERFLOW)
+        args = encode_name("timer") + encode_name(FIRE_TIMER_ACTION) + encode_integer(1)
+        args += bytes.fromhex(attempt.id)
+        postponement = replace(attempt, contract="system", action="postpone_call", args=args)
+        retry = create_call(1, TimerMode.OVERFLOW, DUE_SLOT + 2)
+        self.assertEqual(self.count_violations(timers, [attempt, postponement], [], [retry]), 0)
+        for calls in (
+            [attempt],
+            [attempt, postponement, postponement],
+            [attempt, replace(postponement, sponsor="alice")],
+        ):
+            self.assertTrue(self.count_violations(timers, calls), calls)

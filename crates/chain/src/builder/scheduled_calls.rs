@@ -1,7 +1,7 @@
 //! Runs the due scheduled calls at the start of the leader's block.
 
 use meterchain_metering::TrialLimit;
-use meterchain_types::{LocalFault, ResourceCost};
+use meterchain_types::LocalFault;
 
 use super::{BlockBuilder, BlockUsage};
 
@@ -30,15 +30,15 @@ impl BlockBuilder {
             self.is_call_scheduled = true;
             let calls = [call];
             let report = self.execute_batch(&calls, TrialLimit::NONE, |_| false)?;
-            let Some(cost) = report.entries.first().map(ResourceCost::of_entry) else {
+            let Some(entry) = report.entries.first() else {
                 return Err(LocalFault::Corruption(format!(
                     "the scheduled call {} has no receipt: {:?}",
                     calls[0].id(),
                     report.runs
                 )));
             };
+            due_calls.record_entry(entry)?;
             self.is_call_scheduled = false;
-            due_calls.record_call(cost)?;
         }
         Ok(false)
     }

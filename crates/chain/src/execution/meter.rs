@@ -102,6 +102,12 @@ impl<S: InputSource> Meter<S> {
         (self.reserved_fuel, self.is_reserved, self.stop_guard) = (u64::MAX, true, None);
     }
 
+    /// Makes the bill exactly `max_cpu_us`, so that neither a clock nor a resource can end the run.
+    pub fn fix_bill(&mut self) {
+        (self.reserved_fuel, self.is_reserved) = (u64::MAX, true);
+        self.unpaid_us = self.max_cpu_us;
+    }
+
     /// Charges for a later settlement of `fuel` and `byte_count`, in full even within a reservation.
     pub fn prepay_settlement(&mut self, fuel: u64, byte_count: usize) -> Result<(), ErrorCode> {
         if let Some(mut resources) = self.resources {

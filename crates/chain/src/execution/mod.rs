@@ -26,8 +26,8 @@ use meterchain_metering::{FuelBand, InputSource};
 use meterchain_state::{StateReader, WriteSet};
 use meterchain_types::state_key::{ACCOUNT_PREFIX, with_name_key};
 use meterchain_types::{
-    Account, EpochConfig, ErrorCode, LocalFault, Name, PasskeyPrice, Receipt, ResourceCost, Rules,
-    ScheduledCallId, SignedTransaction, Transaction,
+    Account, EpochConfig, ErrorCode, LocalFault, Name, Outcome, PasskeyPrice, Receipt,
+    ResourceCost, Rules, ScheduledCallId, SignedTransaction, Transaction,
 };
 use meterchain_vm::{Call, CodeUse, Engine, Execution, Halt, Host, LogEntry};
 use parking_lot::Mutex;
@@ -324,8 +324,11 @@ pub(crate) fn run_with_allowance<S: InputSource>(
         receipt.resource_us = 0;
     }
     settlement.apply_to(state, &mut receipt)?;
-    if let Some(error_code) = receipt.error_code {
-        scheduled_call::postpone_call(environment, state, transaction, error_code)?;
+    // A rejection writes nothing, so the block's next entry postpones its call.
+    if let (Outcome::Failed, Some(error_code)) = (receipt.outcome(), receipt.error_code)
+        && let Some(id) = ScheduledCallId::of_transaction(transaction)
+    {
+        scheduled_call::postpone_call(environment, state, &id, transaction.id(), error_code)?;
     }
     Ok(TransactionRun {
         receipt,
@@ -386,6 +389,9 @@ fn run_action<S: InputSource>(
     let settlement_fuel = (transaction.options.draw.as_ref()).map(|terms| terms.max_fuel);
     if let Some(max_fuel) = settlement_fuel {
         meter.begin_settlement(max_fuel);
+    }
+    if transaction.is_postponement() {
+        meter.fix_bill();
     }
     let mut host = TransactionHost {
         transaction_id: transaction.id(),

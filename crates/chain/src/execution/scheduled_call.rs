@@ -5,7 +5,7 @@
 
 use meterchain_metering::InputSource;
 use meterchain_types::{
-    ErrorCode, LocalFault, ScheduledCall, ScheduledCallFailure, ScheduledCallId, SignedTransaction,
+    ErrorCode, LocalFault, ScheduledCall, ScheduledCallFailure, ScheduledCallId, TransactionId,
     Version, encode,
 };
 use meterchain_vm::{Call, Execution, Halt};
@@ -81,22 +81,20 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
     }
 }
 
-/// Moves the call that `transaction` has attempted to a later slot. The attempt's writes, which removed
-/// the call, have been discarded.
+/// Moves the call `id` to a later slot. The writes of the attempt `attempt_id`, which removed the call,
+/// have been discarded.
 pub(super) fn postpone_call(
     environment: &Environment<'_>,
     state: &mut TransactionState<'_>,
-    transaction: &SignedTransaction,
+    id: &ScheduledCallId,
+    attempt_id: TransactionId,
     error_code: ErrorCode,
 ) -> Result<(), LocalFault> {
-    let (Some(id), Some(rules)) = (
-        ScheduledCallId::of_transaction(transaction),
-        &environment.rules.scheduled_calls,
-    ) else {
+    let Some(rules) = &environment.rules.scheduled_calls else {
         return Ok(());
     };
     // Only a run before its turn, or one in an invalid block, finds none.
-    let Some(mut call) = read_scheduled_call(state, &id)? else {
+    let Some(mut call) = read_scheduled_call(state, id)? else {
         return Ok(());
     };
     state.remove_value(&id.to_queue_key(call.due_slot))?;
@@ -105,7 +103,7 @@ pub(super) fn postpone_call(
         (environment.slot).saturating_add(rules.compute_retry_delay_slots(attempt_count));
     call.failure = Some(ScheduledCallFailure {
         attempt_count,
-        transaction_id: transaction.id(),
+        transaction_id: attempt_id,
         error_code,
     });
     state.write_value(&id.to_queue_key(call.due_slot), &[])?;

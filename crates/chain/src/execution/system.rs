@@ -7,13 +7,14 @@ use meterchain_state::StateReader;
 use meterchain_types::{
     Account, AccountBase, AccountKey, ChangeSlots, ContractRecord, ContractVersion, DrawKeys,
     EpochConfig, ErrorCode, Event, Hash, KeyScope, LocalFault, MAX_LIFETIME_SLOTS, Name,
-    Parameters, Producer, Role, RoleGrant, SystemAction, SystemRequest, Transaction, UsageWindow,
-    Version, compute_epoch_base, state_key,
+    Parameters, Producer, Role, RoleGrant, ScheduledCallId, SystemAction, SystemRequest,
+    Transaction, UsageWindow, Version, compute_epoch_base, state_key,
 };
 use meterchain_vm::fuel::CHECKPOINT_INTERVAL;
 use meterchain_vm::{Execution, Halt, Host, validate_module};
 
 use super::host::TransactionHost;
+use super::scheduled_call::postpone_call;
 use crate::records::{
     compute_code_bytes, read_account, read_account_revision, read_change_slots, read_contract,
     read_draw_limit, read_epoch,
@@ -118,7 +119,8 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
             | SystemAction::RetryCall { .. }
             | SystemAction::SetSponsorship { .. } => true,
             SystemAction::SetKeys { account, .. } => *account == self.sender,
-            SystemAction::RecordSeed { .. } => true,
+            SystemAction::CancelScheduledCall { contract, .. } => *contract == self.sender,
+            SystemAction::RecordSeed { .. } | SystemAction::PostponeCall { .. } => true,
             _ => false,
         };
         if is_open || self.sender == Name::OPERATOR {
@@ -374,6 +376,41 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
                 self.host.settlement_fuel.is_some(),
                 ErrorCode::Unauthorized,
             )?),
+            SystemAction::PostponeCall {
+                contract,
+                action,
+                key,
+                attempt_id,
+            } => {
+                require_condition(self.sender == Name::SYSTEM, ErrorCode::Unauthorized)?;
+                let id = ScheduledCallId {
+                    contract,
+                    action,
+                    key,
+                };
+                // No other rejection can be that of an attempt.
+                let error_code = ErrorCode::ArithmeticOverflow;
+                Ok(postpone_call(
+                    environment,
+                    self.host.state,
+                    &id,
+                    attempt_id,
+                    error_code,
+                )?)
+            }
+            SystemAction::CancelScheduledCall {
+                contract,
+                action,
+                key,
+            } => {
+                let id = ScheduledCallId {
+                    contract,
+                    action,
+                    key,
+                };
+                let was_pending = self.host.write_scheduled_call(&id, None)?;
+                Ok(require_condition(was_pending, ErrorCode::CallNotOwed)?)
+            }
             SystemAction::SetDrawLimit { contract, fuel } => {
                 Ok((self.host.state).write_record(&state_key::draw_limit(&contract), &fuel)?)
             }

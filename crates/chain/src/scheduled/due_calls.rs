@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use meterchain_state::{State, StateReader};
 use meterchain_types::{
-    BlockEntry, Hash, LocalFault, Name, Parameters, ResourceCost, Rules, ScheduleRules,
+    BlockEntry, Hash, LocalFault, Name, Outcome, Parameters, ResourceCost, Rules, ScheduleRules,
     ScheduledCallId, SignedTransaction,
 };
 
@@ -36,6 +36,8 @@ pub struct DueCalls {
     queues: BTreeMap<(u64, Hash), ContractQueue>,
     weight: u64,
     remaining: ResourceCost,
+    /// The entry that must follow a rejected attempt.
+    postponement: Option<SignedTransaction>,
 }
 
 impl DueCalls {
@@ -70,6 +72,7 @@ impl DueCalls {
             max_cpu_us: schedule_rules.get_max_cpu_us(parameters),
             queues,
             weight: 0,
+            postponement: None,
             remaining: schedule_rules.compute_block_limit(parameters, key_limit),
         });
         Ok((due_calls, min_due_slot))
@@ -77,14 +80,17 @@ impl DueCalls {
 
     /// Returns whether the block must hold the next call, if there is one.
     pub fn is_next_mandatory(&self) -> bool {
-        self.weight < self.rules.mandatory_weight
+        self.postponement.is_some() || self.weight < self.rules.mandatory_weight
     }
 
-    /// Returns the only scheduled call that can follow the entries that have left `state`.
+    /// Returns the only attempt or postponement that can follow the entries that have left `state`.
     pub fn find_next(
         &mut self,
         state: &impl StateReader,
     ) -> Result<Option<SignedTransaction>, LocalFault> {
+        if self.postponement.is_some() {
+            return Ok(self.postponement.clone());
+        }
         let remaining = self.remaining;
         if [remaining.fuel, remaining.bytes, remaining.cold_keys].contains(&0) {
             return Ok(None);
@@ -107,14 +113,23 @@ impl DueCalls {
         Ok(None)
     }
 
-    /// Counts `cost`, which is that of the entry of the call from [`Self::find_next`].
-    pub fn record_call(&mut self, cost: ResourceCost) -> Result<(), LocalFault> {
+    /// Counts `entry`, whose transaction is the one from [`Self::find_next`].
+    pub fn record_entry(&mut self, entry: &BlockEntry) -> Result<(), LocalFault> {
+        let (cost, attempt) = (ResourceCost::of_entry(entry), &entry.transaction);
+        self.remaining = self.remaining.saturating_sub(cost);
+        // The attempt's weight covers it, because it writes only the keys that the attempt has accessed.
+        if self.postponement.take().is_some() {
+            return Ok(());
+        }
+        if entry.receipt.outcome() == Outcome::Rejected {
+            let body = attempt.create_postponement(attempt.id(), entry.receipt.cpu_us);
+            self.postponement = Some(SignedTransaction::new(body, Vec::new()));
+        }
         let is_first = (self.queues.first_key_value()).is_some_and(|((weight, _), _)| *weight == 0);
         let weight = (cost.cold_keys.saturating_mul(self.rules.cold_key_weight))
             .saturating_add(cost.fuel)
             .saturating_add(self.rules.contract_weight.saturating_mul(is_first.into()));
         self.weight = self.weight.saturating_add(weight);
-        self.remaining = self.remaining.saturating_sub(cost);
         self.pass_call(weight)
     }
 
@@ -145,7 +160,7 @@ impl DueCalls {
                 if let Some(calls) = calls
                     && calls.find_next(state)?.as_ref() == Some(&entry.transaction)
                 {
-                    return Ok(calls.record_call(ResourceCost::of_entry(entry))?);
+                    return Ok(calls.record_entry(entry)?);
                 }
                 let id = entry.transaction.id();
                 Err(InvalidBlock::UnexpectedScheduledCall { id }.into())

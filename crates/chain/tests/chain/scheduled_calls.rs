@@ -3,17 +3,21 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use meterchain_chain::execution::{Environment, execute_transaction};
 use meterchain_chain::records::read_storage_usage;
 use meterchain_chain::scheduled::{WaitReason, find_wait_reason, list_scheduled_calls};
 use meterchain_chain::{Chain, ChainState, RunStatus, TrialLimit};
+use meterchain_metering::{Replayer, TimeRange};
 use meterchain_platform::WorkerPool;
 use meterchain_testkit::Step::*;
 use meterchain_testkit::TimerCommand::{self, Cancel};
 use meterchain_testkit::{TestChain, add_timer_contract, parse_name, rebuild_block};
 use meterchain_types::{
-    Block, BlockEntry, ErrorCode, Genesis, Input, Name, Receipt, Rules, ScheduledCall,
-    SignedTransaction, SystemAction, Transaction, decode, encode, get_block_time_us,
+    Account, Block, BlockEntry, ErrorCode, Genesis, Input, Name, Receipt, Rules, ScheduledCall,
+    ScheduledCallFailure, SignedTransaction, SystemAction, Transaction, decode, encode,
+    get_block_time_us,
 };
+use meterchain_vm::Engine;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -257,22 +261,144 @@ fn failed_call_is_repeated_with_a_growing_delay_and_blocks_no_other() {
     assert_eq!(read_usage_bytes(&chain), initial_bytes);
 }
 
+fn schedule_overflows(chain: &mut TestChain, keys: Range<u64>) {
+    let command = TimerCommand::from_script(&[SetRow(1), Loop(10_000), Overflow]);
+    schedule_calls(chain, command, keys);
+}
+
 #[test]
-fn overflowing_calls_write_no_row_stay_pending_and_exceed_the_rejection_share() {
+fn overflowing_call_writes_nothing() {
     let mut chain = create_chain();
-    schedule_calls(
-        &mut chain,
-        TimerCommand::from_script(&[SetRow(1), Overflow]),
-        0..600,
+    schedule_overflows(&mut chain, 0..1);
+    let attempt = chain.build_block(&[]).0.entries[0].clone();
+    let environment = Environment {
+        runner: &Engine::shared(),
+        rules: Rules::LATEST,
+        epoch: &chain.head.epoch,
+        history: &chain.head.history,
+        height: chain.head.header.height + 1,
+        slot: chain.next_slot,
+    };
+    let time_range = TimeRange::from_slot(chain.next_slot).unwrap();
+    let source = Replayer::new(time_range, MAX_CPU_US, &attempt.receipt);
+    let (state, sender) = (&chain.head.state, Account::default());
+    let output = execute_transaction(&environment, state, &attempt.transaction, sender, source);
+    let output = output.unwrap();
+    assert_eq!(
+        (output.receipt.error_code, output.writes.len()),
+        (Some(ErrorCode::ArithmeticOverflow), 0)
     );
+}
+
+#[test]
+fn contract_pays_for_postponing_each_overflowing_call_and_later_calls_run() {
+    let mut chain = create_chain();
+    schedule_overflows(&mut chain, 0..300);
+    let mut fork = chain.clone();
     let block = chain.append_block(&[]);
     assert!(block.entries.len() == 600 && encode(&block).len() > 64 << 10);
     assert!(!has_row(&chain, "probe", 1));
-    assert_eq!(get_usage(&chain, "timer").used_us, 0);
-    let codes = Vec::from_iter(
-        (list_pending(&chain, "timer").iter()).map(|(_, call)| call.failure.unwrap().error_code),
-    );
-    assert_eq!(codes, [ErrorCode::ArithmeticOverflow; 600]);
+    let mut attempt_us = 0;
+    for ([attempt, postponement], (key, call)) in
+        (block.entries.as_chunks().0.iter()).zip(list_pending(&chain, "timer"))
+    {
+        assert_eq!(attempt.receipt.charged_us(), 0);
+        assert_eq!(
+            (postponement.receipt.error_code, postponement.receipt.cpu_us),
+            (None, attempt.receipt.cpu_us)
+        );
+        let expected = ScheduledCallFailure {
+            attempt_count: 1,
+            transaction_id: attempt.transaction.id(),
+            error_code: ErrorCode::ArithmeticOverflow,
+        };
+        assert_eq!(
+            (key, call.due_slot, call.failure),
+            (
+                attempt.transaction.salt,
+                block.header.slot + 2,
+                Some(expected)
+            )
+        );
+        attempt_us += attempt.receipt.cpu_us;
+    }
+    assert_eq!(list_pending(&chain, "timer").len(), 300);
+    assert!(attempt_us > 0 && get_usage(&chain, "timer").used_us >= attempt_us);
+
+    // Leaders that run only the mandatory share also reach a call behind the overflowing ones.
+    let command = READ_TIME.schedule_at(0, 300..301);
+    let transactions = [fork.sign_timer_command("player0", "timer", &command)];
+    fork.apply_block(&build_minimal_block(&fork, &transactions))
+        .unwrap();
+    assert!((0..300).any(|_| {
+        let block = build_minimal_block(&fork, &[]);
+        fork.apply_block(&block).unwrap();
+        list_keys(&block).contains(&300)
+    }));
+}
+
+#[test]
+fn r13_postponement_follows_exactly_a_rejected_attempt_and_has_its_bill() {
+    let mut chain = create_chain();
+    schedule_overflows(&mut chain, 0..100);
+    let block = build_minimal_block(&chain, &[]);
+    assert_eq!(get_verdict(&chain, &block), Ok(()));
+    let edits: [fn(&mut Vec<BlockEntry>); 5] = [
+        |entries| drop(entries.pop()),
+        |entries| drop(entries.remove(0)),
+        |entries| drop(entries.remove(1)),
+        |entries| entries.swap(1, 2),
+        |entries| {
+            let mut body = entries[1].transaction.body().clone();
+            body.max_cpu_us -= 1;
+            entries[1].transaction = SignedTransaction::new(body, Vec::new());
+        },
+    ];
+    for (index, edit) in edits.into_iter().enumerate() {
+        let verdict = check_rebuilt_entries(&chain, &block, edit);
+        assert_eq!(verdict, Err("R13"), "edit {index}");
+    }
+    let verdict = check_rebuilt_entries(&chain, &block, |entries| {
+        let mut receipt: Receipt = entries[1].receipt.clone().into();
+        receipt.cpu_us -= 1;
+        entries[1].receipt = receipt.into();
+    });
+    assert_eq!(verdict, Err("R7"));
+    let slow_block = create_slow_producer(&chain).build_block(&[]).0;
+    assert_eq!(slow_block.entries[1].receipt.error_code, None);
+    assert_eq!(get_verdict(&chain, &slow_block), Ok(()));
+
+    let postponement = &block.entries[1].transaction;
+    let action = SystemAction::decode(&postponement.action, &postponement.args).unwrap();
+    let transaction = chain.sign_transaction(chain.create_system_transaction("operator", &action));
+    let block = chain.append_block(&[transaction]);
+    let receipt = &block.entries.last().unwrap().receipt;
+    assert_eq!(receipt.error_code, Some(ErrorCode::Unauthorized));
+}
+
+#[test]
+fn operator_or_the_contracts_account_cancels_a_pending_call() {
+    let mut chain = create_chain();
+    let (slot, initial_bytes) = (chain.next_slot + 20, read_usage_bytes(&chain));
+    run_command(&mut chain, "timer", &READ_TIME.schedule_at(slot, 0..2));
+    for (sender, key, expected) in [
+        ("player0", 0, Some(ErrorCode::Unauthorized)),
+        ("other", 0, Some(ErrorCode::Unauthorized)),
+        ("operator", 0, None),
+        ("operator", 0, Some(ErrorCode::CallNotOwed)),
+        ("timer", 1, None),
+    ] {
+        let action = SystemAction::CancelScheduledCall {
+            contract: parse_name("timer"),
+            action: parse_name("fire"),
+            key,
+        };
+        let receipt = chain.run_system_action(sender, &action);
+        assert_eq!(receipt.error_code, expected, "{sender}");
+    }
+    assert_eq!(read_usage_bytes(&chain), initial_bytes);
+    chain.next_slot = slot;
+    assert_eq!(chain.append_block(&[]).entries.len(), 0);
 }
 
 #[test]
@@ -587,10 +713,11 @@ fn parallel_execution_equals_serial_with_random_commands() {
         let transactions = Vec::from_iter((0..100).map(|_| {
             let mut generate_key = || rng.random_range(0..150);
             let (key, other_key) = (generate_key(), generate_key());
-            let command = match rng.random_range(0..6) {
+            let command = match rng.random_range(0..7) {
                 0 => Cancel(other_key),
                 1 => READ_TIME.schedule_at(0, other_key..other_key + 2),
                 2 => TimerCommand::from_script(&[Abort(1)]),
+                3 => TimerCommand::from_script(&[SetRow(key as u8), Overflow]),
                 _ => TimerCommand::from_script(&[
                     GetRow(key as u8),
                     Loop(20_000),

@@ -65,6 +65,8 @@ pub enum ContractCommand {
     Query(query::QueryOptions),
     /// Prints the calls that a contract has scheduled and that have not taken effect
     ListScheduled(scheduled_calls::ListScheduledOptions),
+    /// Removes a scheduled call that can never succeed, without running it
+    CancelScheduled(scheduled_calls::CancelScheduledOptions),
     /// Serves the pages in ./web on loopback, and forwards every other request to a node
     Serve(serve::ServeOptions),
     /// Serves the SDK's `TestChain` on stdin and stdout
@@ -105,6 +107,7 @@ impl ContractCommand {
             Self::Pause(command) => block_on(command.run(output)),
             Self::Query(options) => block_on(options.run(output)),
             Self::ListScheduled(options) => block_on(options.run(output)),
+            Self::CancelScheduled(options) => block_on(options.run(output)),
             Self::Serve(options) => block_on(options.run(output)),
             Self::Harness => harness::serve_requests(),
         }

@@ -1,15 +1,16 @@
-//! `contract list-scheduled`: the calls that a contract has scheduled and that have not taken effect.
+//! Listing and cancelling the calls that a contract has scheduled and that have not taken effect.
 
 use std::num::NonZeroUsize;
 
 use anyhow::Result;
 use meterchain_client::ScheduledCall;
-use meterchain_types::Name;
+use meterchain_types::{Name, SystemAction};
 use serde_json::json;
 
 use crate::options::NetworkOptions;
 use crate::output::Output;
 use crate::receipt::describe_error;
+use crate::submit::{Call, Checks, SubmitOptions};
 
 #[derive(clap::Args)]
 pub struct ListScheduledOptions {
@@ -25,6 +26,21 @@ pub struct ListScheduledOptions {
     limit: NonZeroUsize,
     #[command(flatten)]
     network: NetworkOptions,
+}
+
+#[derive(clap::Args)]
+pub struct CancelScheduledOptions {
+    /// The contract
+    contract: Name,
+    /// The call's action
+    action: Name,
+    /// The number under which the contract scheduled that action
+    key: u64,
+    /// The account that signs: the operator or the contract's own
+    #[arg(long, value_name = "NAME", default_value = "operator")]
+    sender: Name,
+    #[command(flatten)]
+    submit: SubmitOptions,
 }
 
 fn describe_call(call: &ScheduledCall, slot: u64) -> String {
@@ -70,5 +86,21 @@ impl ListScheduledOptions {
             lines.push("more calls are pending; raise --limit to print them".into());
         }
         output.print_result(&network.mark_staleness(json!(page)), lines.join("\n"))
+    }
+}
+
+impl CancelScheduledOptions {
+    pub async fn run(self, output: Output) -> Result<()> {
+        let network = self.submit.network.connect().await?;
+        let action = SystemAction::CancelScheduledCall {
+            contract: self.contract,
+            action: self.action,
+            key: self.key,
+        };
+        network.check_action_exists(&action).await?;
+        let call = Call::system(self.sender, &action);
+        (self.submit)
+            .execute_call(&network, call, Checks::default(), output)
+            .await
     }
 }

@@ -210,7 +210,7 @@ impl Rules {
         version: 5,
         engine: EngineRules::V5,
         scheduled_calls: Some(ScheduleRules::V5),
-        system_action_count: 19,
+        system_action_count: 21,
         has_incarnations: true,
         has_deferred_draws: true,
         has_substitutes: true,

@@ -147,7 +147,6 @@ class ChainModel:
         if (
             header.protocol_version == parent.protocol_version
             and not self.tickets.has_records()
-            and not any(transaction.is_scheduled for transaction, _ in block.entries)
             and all(receipt.outcome == "rejected" for _, receipt in block.entries)
         ):
             report.coverage["blocks with only rejections"] += bool(block.entries)
@@ -205,6 +204,8 @@ class ChainModel:
         check_leading_calls(report, transaction, receipt)
         check_resources(report, header.protocol_version, self.epochs.current, transaction, receipt)
         unpaid_us = self.unpaid_us[get_debt_key(header, transaction)]
+        if transaction.is_postponement:  # It collects the CPU time of the rejected attempt.
+            unpaid_us = transaction.max_cpu_us
         check_bill(report, self.epochs.current, transaction, receipt, unpaid_us)
         if not transaction.is_scheduled:
             self.keys.check_authorization(header, transaction)

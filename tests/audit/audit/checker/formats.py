@@ -127,6 +127,10 @@ class Transaction:
         return self.sender == "system" and self.incarnation is not None
 
     @property
+    def is_postponement(self) -> bool:
+        return self.is_scheduled and self.contract == "system"
+
+    @property
     def payer(self) -> str:
         return self.sponsor or self.sender
 

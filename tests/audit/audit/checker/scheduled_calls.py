@@ -2,9 +2,17 @@
 
 from collections import defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
-from audit.checker.formats import Epoch, Header, Reader, Receipt, Transaction, hash_bytes
+from audit.checker.formats import (
+    RESOURCE_ERROR_CODES,
+    Epoch,
+    Header,
+    Reader,
+    Receipt,
+    Transaction,
+    hash_bytes,
+)
 from audit.checker.report import Promise, Report
 from audit.record import FIRE_TIMER_ACTION, SET_TIMER_ACTION, Exchange, TimerMode
 
@@ -22,6 +30,12 @@ class ScheduledCall:
     due_slot: int
     args: bytes
     failure: tuple[int, str, str] | None = None
+
+
+def delay_call(call: ScheduledCall, slot: int, attempt_id: str, error_code: str) -> ScheduledCall:
+    attempt_count = (call.failure[0] if call.failure else 0) + 1
+    due_slot = slot + min(2**attempt_count, MAX_RETRY_DELAY_SLOTS)
+    return replace(call, due_slot=due_slot, failure=(attempt_count, attempt_id, error_code))
 
 
 def get_max_cpu_us(epoch: Epoch) -> int:
@@ -47,6 +61,8 @@ class ScheduledCallModel:
         self.parent_seed = b""
         # By contract, or None once the block can hold no further call.
         self.weights: dict[str, int] | None = {}
+        # The previous entry, if it is a rejected attempt.
+        self.rejection: tuple[Transaction, Receipt] | None = None
 
     def list_calls(self, contract: str) -> list[tuple[int, ScheduledCall]]:
         return sorted(self.queues[contract].items(), key=lambda item: (item[1].due_slot, item[0]))
@@ -68,6 +84,7 @@ class ScheduledCallModel:
 
     def close_calls(self, header: Header) -> None:
         """Precedes the first signed entry of a block, or its end."""
+        self.require_no_rejection(header)
         if self.weights is not None:
             is_mandatory = sum(self.weights.values()) < MANDATORY_WEIGHT
             missing = self.find_next_call(header.slot) if is_mandatory else None
@@ -77,6 +94,13 @@ class ScheduledCallModel:
             )
         self.weights = None
 
+    def require_no_rejection(self, header: Header) -> None:
+        template = "block {} does not postpone the rejected attempt {}"
+        self.report.require(
+            Promise.SCHEDULED_CALLS, not self.rejection, template, header.height, self.rejection
+        )
+        self.rejection = None
+
     def finish_block(self, header: Header) -> None:
         self.close_calls(header)
         self.parent_seed, self.weights = header.seed, {}
@@ -85,10 +109,16 @@ class ScheduledCallModel:
         self, header: Header, epoch: Epoch, transaction: Transaction, receipt: Receipt
     ) -> None:
         """Precedes the entry's charge."""
+        if transaction.is_postponement:
+            self.apply_postponement(header, transaction, receipt)
+            return
         if transaction.is_scheduled:
+            self.require_no_rejection(header)
             self.apply_attempt(header, epoch, transaction, receipt)
             return
         self.close_calls(header)
+        if transaction.action == "cancel_scheduled_call":
+            self.apply_cancellation(transaction, receipt)
         if transaction.action == SET_TIMER_ACTION and receipt.error_code is None:
             reader, queue = Reader(transaction.args), self.queues[transaction.contract]
             key, mode = reader.read_integer(), reader.read_integer(1)
@@ -96,6 +126,41 @@ class ScheduledCallModel:
             if mode != TimerMode.CANCEL:
                 due_slot = max(reader.read_integer(), header.slot + 1)
                 queue[key] = ScheduledCall(due_slot, transaction.args[:9])
+
+    def apply_cancellation(self, transaction: Transaction, receipt: Receipt) -> None:
+        if receipt.error_code in RESOURCE_ERROR_CODES:
+            return
+        reader = Reader(transaction.args)
+        contract, _, key = reader.read_name(), reader.read_name(), reader.read_integer()
+        expected: str | None = "unauthorized"
+        if transaction.sender in ("operator", contract):
+            expected = None if self.queues[contract].pop(key, None) else "call_not_owed"
+        self.report.require_equal(
+            Promise.SCHEDULED_CALLS, receipt.error_code, expected, "{}: error_code", transaction.id
+        )
+
+    def apply_postponement(
+        self, header: Header, transaction: Transaction, receipt: Receipt
+    ) -> None:
+        rejection, self.rejection = self.rejection, None
+        template = "{} follows no rejected attempt"
+        self.report.require(Promise.SCHEDULED_CALLS, bool(rejection), template, transaction.id)
+        if rejection is None:
+            return
+        (attempt, attempt_receipt), reader = rejection, Reader(transaction.args)
+        contract, key = attempt.contract, attempt.salt
+        call_id = reader.read_name(), reader.read_name(), reader.read_integer()
+        actual = (transaction.action, transaction.sponsor, call_id, reader.read_fixed(32).hex())
+        expected = ("postpone_call", contract, (contract, attempt.action, key), attempt.id)
+        self.report.require_equal(
+            Promise.SCHEDULED_CALLS,
+            (actual, receipt.error_code, receipt.cpu_us),
+            (expected, None, attempt_receipt.cpu_us),
+            "the postponement {}",
+            transaction.id,
+        )
+        queue = self.queues[contract]
+        queue[key] = delay_call(queue[key], header.slot, attempt.id, "arithmetic_overflow")
 
     def apply_attempt(
         self, header: Header, epoch: Epoch, transaction: Transaction, receipt: Receipt
@@ -126,11 +191,11 @@ class ScheduledCallModel:
         }
         actual = {name: getattr(transaction, name, receipt.error_code) for name in expected}
         report.require_fields(Promise.SCHEDULED_CALLS, actual, expected, transaction.id)
+        if receipt.outcome == "rejected":
+            queue[key], self.rejection = call, (transaction, receipt)
+            return
         if receipt.error_code:
-            attempt_count = (call.failure[0] if call.failure else 0) + 1
-            due_slot = header.slot + min(2**attempt_count, MAX_RETRY_DELAY_SLOTS)
-            failure = (attempt_count, transaction.id, receipt.error_code)
-            queue[key] = ScheduledCall(due_slot, call.args, failure)
+            queue[key] = delay_call(call, header.slot, transaction.id, receipt.error_code)
             return
         if mode != TimerMode.SUCCEED:
             queue.pop(key + 1, None)

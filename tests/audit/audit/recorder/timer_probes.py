@@ -5,7 +5,7 @@ from random import Random
 
 from wasmtime import wat2wasm
 
-from audit.record import SET_TIMER_ACTION, Kind, TimerMode
+from audit.record import FIRE_TIMER_ACTION, SET_TIMER_ACTION, Kind, TimerMode
 from audit.recorder.accounts import import_accounts
 from audit.recorder.binary import run_meterchain
 from audit.recorder.encoding import encode_integer, encode_name
@@ -36,7 +36,12 @@ class TimerProbes:
         self.deployment_heights: dict[str, int] = {}
 
     def list_scenarios(self) -> Scenarios:
-        return {self.set_timers: 6, self.restrict_contract: 1, self.list_calls: 3}
+        return {
+            self.set_timers: 6,
+            self.restrict_contract: 1,
+            self.list_calls: 3,
+            self.cancel_call: 1,
+        }
 
     def deploy_timer(self, random: Random, contract: str) -> None:
         module = bytes(wat2wasm((CONTRACT_DIRECTORY / "timer.wat").read_text()))
@@ -77,6 +82,14 @@ class TimerProbes:
         else:
             args = encode_name(contract) + bytes([is_restricted])
             self.game_probes.send_action(random, "operator", action, args)
+
+    def cancel_call(self, random: Random) -> None:
+        """Only the operator and the contract's account may."""
+        if (contract := random.choice(self.contracts)) in self.deployment_heights:
+            args = encode_name(contract) + encode_name(FIRE_TIMER_ACTION)
+            args += encode_integer(random.randrange(KEY_COUNT))
+            sender = random.choice(["operator", self.contracts[0]])
+            self.game_probes.send_action(random, sender, "cancel_scheduled_call", args)
 
     def list_calls(self, random: Random) -> None:
         contract, node = (

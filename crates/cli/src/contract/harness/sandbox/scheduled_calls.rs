@@ -5,9 +5,7 @@ use meterchain_chain::execution::{Environment, execute_transaction};
 use meterchain_chain::scheduled::{DueCalls, list_first_calls, read_scheduled_call};
 use meterchain_platform::WorkerPool;
 use meterchain_sdk::testing::protocol::{self, Script};
-use meterchain_types::{
-    Account, BlockEntry, ResourceCost, SLOT_DURATION_US, ScheduledCallId, get_slot,
-};
+use meterchain_types::{Account, BlockEntry, SLOT_DURATION_US, ScheduledCallId, get_slot};
 use meterchain_vm::Engine;
 
 use super::super::scripted_source::ScriptedSource;
@@ -76,10 +74,14 @@ impl Sandbox {
                 action: meterchain_sdk::Name::new(transaction.action.as_str()),
                 key: transaction.salt,
             };
-            due_calls.record_call(ResourceCost::of_entry(&BlockEntry {
+            let is_postponement = transaction.is_postponement();
+            due_calls.record_entry(&BlockEntry {
                 transaction,
                 receipt: output.receipt.clone().into(),
-            }))?;
+            })?;
+            if is_postponement {
+                continue;
+            }
             executions.push(protocol::ScheduledExecution {
                 id,
                 height,
