@@ -11,6 +11,7 @@ from audit.recorder.collection import wait_until
 PAGE_BYTES = 4096
 GATE_OPENED = "rejoin gate opened"
 GATE_CLOSED = "too few reachable producers have an intact disk"
+DISK_REJOINED = "caught up with a new or restored disk"
 
 
 def find_journal_file(devnet: Devnet, node: str) -> Path:
@@ -64,9 +65,18 @@ def halt_without_witnesses(
     """Restarts a quorum with only f intact disks. It must not vote until the other f return."""
     nodes, fault_bound = random.sample(devnet.producers, len(devnet.producers)), devnet.fault_bound
     devnet.run_verb("kill", nodes)
-    damage_disks(nodes[2 * fault_bound :])
+    damaged_nodes = nodes[2 * fault_bound :]
+    damage_disks(damaged_nodes)
+    line_counts = {node: len(devnet.read_log(node)) for node in damaged_nodes}
     start_until_polled(devnet, nodes[fault_bound:], GATE_CLOSED)
     devnet.run_verb("start", nodes[:fault_bound])
+
+    # A node can be ready before it has stored its voting record, which the next fault needs.
+    def has_rejoined(node: str) -> bool:
+        return any(DISK_REJOINED in line for line in devnet.read_log(node)[line_counts[node] :])
+
+    if not wait_until(lambda: all(map(has_rejoined, damaged_nodes))):
+        raise AuditError(f"not all of {damaged_nodes} logged {DISK_REJOINED!r}")
 
 
 def corrupt_journals(devnet: Devnet, random: Random) -> None:
