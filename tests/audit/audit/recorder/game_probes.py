@@ -53,6 +53,11 @@ class GameProbes:
         node = random.choice(self.probes.node_names)
         return self.client.send_request(node, Kind.SUBMIT, signed["transaction"], query)
 
+    def fetch_version_5_status(self, node: str) -> Json:
+        """Returns None below protocol version 5. The status of release 0.4.0 names no version."""
+        status = get_response(self.client.send_request(node, Kind.STATUS, None))
+        return status if status and status.get("protocol_version", 0) >= 5 else None
+
     def choose_sponsor(self, random: Random) -> str | None:
         return random.choice([None, *self.game.sponsors])
 

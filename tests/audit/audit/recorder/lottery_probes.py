@@ -43,8 +43,7 @@ class LotteryProbes:
 
     def deploy_lottery(self, random: Random) -> None:
         node = random.choice(self.game_probes.probes.node_names)
-        status = get_response(self.client.send_request(node, Kind.STATUS, None))
-        if status and status["protocol_version"] >= 5:
+        if self.game_probes.fetch_version_5_status(node):
             module = bytes(wat2wasm((CONTRACT_DIRECTORY / "lottery.wat").read_text()))
             args = encode_integer(len(module), 4) + module
             receipt = self.execute_action(random, self.contract, "deploy", args, max_cpu_us=50_000)

@@ -7,12 +7,11 @@ from random import Random
 from audit.record import Kind
 from audit.recorder.accounts import MAX_CPU_US, import_accounts
 from audit.recorder.encoding import encode_integer, encode_name, encode_scope
-from audit.recorder.game_probes import GameProbes, get_response
+from audit.recorder.game_probes import GameProbes
 from audit.recorder.passkey import PRESENT_AND_VERIFIED, Passkey
 from audit.recorder.prize_game import ALLOWANCE_US
 from audit.recorder.probes import SHORT_LIFETIME_SLOTS, WAIT_QUERY, Scenarios, choose_player
 
-FIRST_PROTOCOL_VERSION = 5
 SESSION_SLOTS = 120
 SCOPES = (
     ["arcade"],
@@ -49,9 +48,8 @@ class PasskeyProbes:
 
     def send_calls(self, random: Random) -> None:
         """Any call can lack the coins or draw too early, and a few signatures are invalid."""
-        client, node = self.probes.client, random.choice(self.probes.node_names)
-        status = get_response(client.send_request(node, Kind.STATUS, None))
-        if not status or status["protocol_version"] < FIRST_PROTOCOL_VERSION:
+        node = random.choice(self.probes.node_names)
+        if not (status := self.game_probes.fetch_version_5_status(node)):
             return
         calls = []
         for _ in range(random.choice([1, 2, 3, 8])):

@@ -56,8 +56,7 @@ class TimerProbes:
 
     def set_timers(self, random: Random) -> None:
         node = random.choice(self.game_probes.probes.node_names)
-        status = get_response(self.client.send_request(node, Kind.STATUS, None))
-        if not status or status["protocol_version"] < 5:
+        if not (status := self.game_probes.fetch_version_5_status(node)):
             return
         if (contract := random.choice(self.contracts)) not in self.deployment_heights:
             self.deploy_timer(random, contract)
