@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use meterchain_chain::ChainState;
 use meterchain_consensus::authorize_voting;
-use meterchain_mempool::{Admission, Mempool};
+use meterchain_mempool::{Admission, Mempool, MempoolConfig};
 use meterchain_node::{
     Node, NodeConfig, NodeListener, NodeMetrics, NodeResources, ProducerConfig, RelayConfig,
     SyncReport,
@@ -241,6 +241,11 @@ fn create_config(machine: &Machine, scenario: &Scenario) -> NodeConfig {
             listen_address: Machine::get_address(machine.index, MESH_PORT),
             peers: scenario.list_mesh_addresses(machine.index),
         });
+    // The default capacity depends on the host's number of cores.
+    config.mempool = MempoolConfig {
+        max_transactions: 1_600_000,
+        max_bytes: 512 << 20,
+    };
     config.storage.snapshot_sync_min_height = scenario.uses_snapshots(machine.index).then_some(3);
     config.storage.archive = !scenario.uses_snapshots(machine.index);
     config

@@ -15,6 +15,7 @@ mod probe;
 mod rebuild;
 mod test_chain;
 mod timer;
+mod wake_queue;
 mod workload;
 
 pub use clock::{create_scripted_clocks, create_steady_clocks};
@@ -29,4 +30,5 @@ pub use probe::{Step, compile_probe, encode_script};
 pub use rebuild::{rebuild_block, sign_block};
 pub use test_chain::TestChain;
 pub use timer::{TimerCommand, add_timer_contract};
+pub use wake_queue::WakeQueue;
 pub use workload::{Mix, Workload};

@@ -14,6 +14,7 @@ use meterchain_network::{
 };
 use meterchain_platform::PeerFilter;
 use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem, SignedLineage};
+use meterchain_testkit::WakeQueue;
 use meterchain_transport::{NetworkKeys, SecureSink, SecureStream};
 use meterchain_types::encode;
 use parking_lot::Mutex;
@@ -22,6 +23,7 @@ use tokio::sync::{oneshot, watch};
 use crate::chain::{CHAIN_ID, TestChain};
 use crate::host::TestHost;
 use crate::link::{LinkConditions, start_proxy};
+use crate::ordered_context::OrderedContext;
 
 pub const SLOT: Duration = Duration::from_millis(500);
 pub const NETWORK_KEY: [u8; 32] = [7; 32];
@@ -35,25 +37,37 @@ pub fn run_simulation(test: impl AsyncFn(Cluster)) {
     let seed_count = std::env::var("METERCHAIN_TEST_SEEDS").map_or(1, |text| text.parse().unwrap());
     for seed in 0..seed_count {
         println!("seed {seed}");
-        let config = Config::new()
-            .with_seed(seed)
-            .with_cycle(Duration::from_micros(500));
-        Runner::new(config).start(|context| {
-            test(Cluster {
-                context,
-                chain: Arc::new(Mutex::new(TestChain::new(EPOCH_LENGTH))),
-                nodes: Vec::new(),
-                seed_addresses: vec![get_address(0).to_string(), get_address(1).to_string()],
-                network_keys: vec![NETWORK_KEY],
-                link: None,
-                limits: NetworkLimits::default(),
-                snapshot_policy: SnapshotPolicy::WhenPruned,
-                history_config: HistoryConfig::default(),
-                signed_lineage: None,
-                isolated_names: Arc::default(),
-            })
-        });
+        println!("fingerprint {}", run_seed(seed, &test));
     }
+}
+
+/// Returns a digest of the order of all task polls.
+pub fn run_seed(seed: u64, test: impl AsyncFn(Cluster)) -> String {
+    // A wake-up takes two cycles, one of them in the `WakeQueue`.
+    let config = Config::new()
+        .with_seed(seed)
+        .with_cycle(Duration::from_micros(250));
+    Runner::new(config).start(async |context| {
+        let (auditor, wake_queue) = (context.auditor(), Arc::<WakeQueue>::default());
+        let dispatcher = wake_queue.clone().dispatch_wakes();
+        context.child("wakes").spawn(|_| dispatcher);
+        test(Cluster {
+            context,
+            wake_queue,
+            chain: Arc::new(Mutex::new(TestChain::new(EPOCH_LENGTH))),
+            nodes: Vec::new(),
+            seed_addresses: vec![get_address(0).to_string(), get_address(1).to_string()],
+            network_keys: vec![NETWORK_KEY],
+            link: None,
+            limits: NetworkLimits::default(),
+            snapshot_policy: SnapshotPolicy::WhenPruned,
+            history_config: HistoryConfig::default(),
+            signed_lineage: None,
+            isolated_names: Arc::default(),
+        })
+        .await;
+        auditor.state()
+    })
 }
 
 /// Returns the address of the node with `index`.
@@ -94,6 +108,7 @@ impl TestNode {
 /// The settings apply to the nodes that are added afterwards.
 pub struct Cluster {
     pub context: Context,
+    wake_queue: Arc<WakeQueue>,
     pub chain: Arc<Mutex<TestChain>>,
     pub nodes: Vec<TestNode>,
     pub seed_addresses: Vec<String>,
@@ -149,7 +164,11 @@ impl Cluster {
         let host = self.create_host(is_producer);
         let (started, has_started) = oneshot::channel();
         let task_host = host.clone();
-        let task = self.context.child("node").spawn(async move |context| {
+        let context = OrderedContext {
+            inner: self.context.child("node"),
+            wake_queue: self.wake_queue.clone(),
+        };
+        let task = context.spawn(async move |context| {
             let (history, local) = (task_host.history.clone(), task_host.local.subscribe());
             let network = meterchain_network::start(
                 context.child("network"),

@@ -7,6 +7,7 @@ mod cluster;
 mod host;
 mod incarnations;
 mod link;
+mod ordered_context;
 mod relay;
 mod routes;
 mod scripted_peer;

@@ -6,7 +6,7 @@ use commonware_runtime::{Clock, Sink};
 use meterchain_network::message::Message;
 
 use crate::chain::create_transaction;
-use crate::cluster::{Cluster, NETWORK_KEY, SLOT, get_address, run_simulation};
+use crate::cluster::{Cluster, NETWORK_KEY, SLOT, get_address, run_seed, run_simulation};
 use crate::scripted_peer::{BLOCK_FAULTS, Fault, SCRIPTED_NAME, create_hello, start_scripted_peer};
 
 /// Checks that every parent is one level above its child, which excludes cycles.
@@ -202,6 +202,21 @@ fn partition_creates_no_cycle_and_heals() {
         cluster.run_until(20, Cluster::is_converged).await;
         assert_bounded_tree(&cluster, 7);
     });
+}
+
+#[test]
+fn seed_reproduces_a_run() {
+    let [first, second, other] = [1, 1, 2].map(|seed| {
+        run_seed(seed, async |mut cluster| {
+            cluster.add_producers(2).await;
+            cluster.add_followers(12).await;
+            cluster.run_slots(6).await;
+            cluster.kill_node(2);
+            cluster.run_slots(6).await;
+        })
+    });
+    assert_eq!(first, second);
+    assert_ne!(first, other);
 }
 
 #[test]

@@ -5,11 +5,10 @@ mod context;
 mod datagram;
 mod socket;
 mod task_thread;
-mod wake_queue;
 mod work;
 
 pub(crate) use context::{ProcessContext, get_current_task, set_current_task};
+pub(crate) use meterchain_testkit::WakeQueue;
 pub(crate) use socket::SimulatedNetwork;
 pub(crate) use task_thread::is_task_thread;
-pub(crate) use wake_queue::WakeQueue;
 pub(crate) use work::{charge_execution, get_work_times};

@@ -26,8 +26,10 @@ fn run_checked(scenario: &Scenario) -> Report {
     let log_filter = std::env::var("RUST_LOG")
         .map(|filter| filter.parse().unwrap())
         .unwrap_or_default();
-    run_scenario(scenario, log_filter)
-        .unwrap_or_else(|error| panic!("seed {} failed: {error}", scenario.seed))
+    let report = run_scenario(scenario, log_filter)
+        .unwrap_or_else(|error| panic!("seed {} failed: {error}", scenario.seed));
+    println!("fingerprint {}", report.fingerprint);
+    report
 }
 
 #[track_caller]

@@ -12,8 +12,9 @@ use std::task::{Poll, Wake, Waker};
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 
+/// Collects the wake-ups of tasks on a deterministic runtime, and passes them on in a fixed order.
 #[derive(Default)]
-pub(crate) struct WakeQueue {
+pub struct WakeQueue {
     task_count: AtomicU64,
     woken_tasks: Mutex<BTreeMap<u64, Waker>>,
     dispatcher: AtomicWaker,
