@@ -1,0 +1,123 @@
+"""Subscriptions to blocks and rows, which keep their position across nodes."""
+
+import re
+from collections.abc import AsyncGenerator
+from contextlib import aclosing
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+from .connection import Message
+from .contract import Row, Table
+from .receipt import Receipt
+from .transport import Transport
+
+T = TypeVar("T")
+K = TypeVar("K")
+V = TypeVar("V")
+_CURSOR_PATTERN = re.compile(r"((\d+)-\d+-[0-9a-f]{64})@(\d+)")
+
+
+@dataclass(frozen=True)
+class Block:
+    height: int
+    cursor: str
+    """Pass it as `after` to continue with the next block."""
+    receipts: list[Receipt]
+
+
+@dataclass(frozen=True)
+class EventBlock(Generic[T]):
+    height: int
+    cursor: str
+    """Pass it as `after` to continue with the next block."""
+    events: list[T]
+
+
+@dataclass(frozen=True)
+class RowView(Generic[K, V]):
+    """The rows of a query after the block at `height`, and their difference from the last view."""
+
+    height: int
+    incarnation: int
+    rows: list[Row[K, V]]
+    changed: list[Row[K, V]]
+    removed: list[Row[K, V]]
+    is_snapshot: bool
+    """Whether it is the first view, or blocks were skipped."""
+    is_paused: bool = False
+    """Whether an upgrade is rebuilding the index. `rows` are then the last known ones."""
+
+
+async def follow_blocks(
+    transport: Transport,
+    query: Message,
+    after: str | None,
+    from_height: int | None,
+    to_height: int | None,
+) -> AsyncGenerator[tuple[Message, str], None]:
+    """Yields each matching block with its cursor, once and in order."""
+    position: Message = {"from_height": from_height}
+    next_height = from_height or 0
+    if after is not None:
+        if from_height is not None or not (match := _CURSOR_PATTERN.fullmatch(after)):
+            raise ValueError(f"after: expected a block's cursor and no from_height, got {after!r}")
+        position = {"after": match[1], "incarnation": int(match[3])}
+        next_height = int(match[2]) + 1
+    if to_height is not None and next_height > to_height:
+        return
+    request = query | {"type": "subscribe", "to_height": to_height}
+    async with aclosing(transport.follow(lambda: request | position)) as messages:
+        async for message in messages:
+            incarnation = message["incarnation"]
+            if message["type"] == "block":
+                block = message["block"]
+                reference = f"{block['height']}-{block['slot']}-{block['id']}"
+                position = {"after": reference, "incarnation": incarnation}
+                next_height = block["height"] + 1
+                yield block, f"{reference}@{incarnation}"
+            elif message["type"] == "unsubscribed":
+                return
+            elif message["next_height"] >= next_height:
+                next_height = message["next_height"]
+                if "after" in message:
+                    position = {"after": message["after"], "incarnation": incarnation}
+                elif "after" not in position:
+                    position = {"from_height": next_height}
+            if to_height is not None and next_height > to_height:
+                return
+
+
+async def follow_rows(
+    transport: Transport, table: Table[K, V], query: Message
+) -> AsyncGenerator[RowView[K, V], None]:
+    """Yields the rows at one height, and again after each block that changes them."""
+    request = query | {"type": "subscribe_rows", "contract": table.contract, "table": table.name}
+    position: Message = {}
+    rows: dict[str, Row[K, V]] = {}
+    view: RowView[K, V] | None = None
+
+    def sort_rows(selected: dict[str, Row[K, V]]) -> list[Row[K, V]]:
+        return [selected[row_id] for row_id in sorted(selected, reverse=query["reverse"])]
+
+    async with aclosing(transport.follow(lambda: request | position)) as messages:
+        async for message in messages:
+            incarnation = message["incarnation"]
+            if message["type"] == "subscribed" and position.get("incarnation") == incarnation:
+                position["after_height"] = max(position["after_height"], message["next_height"] - 1)
+            elif message["type"] == "rows_paused" and not (view and view.is_paused):
+                position, height = {}, view.height if view else 0
+                view = RowView(height, incarnation, sort_rows(rows), [], [], False, is_paused=True)
+                yield view
+            elif message["type"] == "rows":
+                height, is_snapshot = message["height"], message["is_snapshot"]
+                position = {"after_height": height, "incarnation": incarnation}
+                sent = {row["id"]: table.parse_row(row) for row in message["rows"]}
+                removed_ids = rows.keys() - sent.keys() if is_snapshot else message["removed"]
+                removed = {row_id: rows.pop(row_id) for row_id in removed_ids if row_id in rows}
+                changed = {row_id: row for row_id, row in sent.items() if rows.get(row_id) != row}
+                rows |= changed
+                is_continuation = view and view.incarnation == incarnation and not view.is_paused
+                if changed or removed or not is_continuation:
+                    lists = sort_rows(rows), sort_rows(changed), sort_rows(removed)
+                    view = RowView(height, incarnation, *lists, is_snapshot)
+                    yield view
