@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 /// A result or a block normally arrives within this time.
 const PROBE_DELAY: Duration = Duration::from_millis(600);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(150);
-const MAX_BLOCK_AGE: Duration = Duration::from_millis(900);
+pub(crate) const MAX_BLOCK_AGE: Duration = Duration::from_millis(900);
 /// Covers one missed slot at a node whose source of blocks answers.
 const MAX_CONNECTED_BLOCK_AGE: Duration = Duration::from_millis(1_400);
 const IDLE_PROBE_DELAY: Duration = Duration::from_secs(15);
@@ -76,6 +76,13 @@ impl Liveness {
         let remaining = self.scale_timeout(max_age).saturating_sub(age);
         self.advance_probe(now + remaining);
         !remaining.is_zero()
+    }
+
+    /// Continues with a node that has failed a check, because no other is better.
+    pub fn keep_connection(&mut self, now: Instant) {
+        self.failure_count = self.failure_count.saturating_add(1);
+        self.is_probing = false;
+        self.restart_timer(true, now);
     }
 
     fn restart_timer(&mut self, is_waiting: bool, now: Instant) {

@@ -24,7 +24,7 @@ use crate::feeds::FeedRecorder;
 use crate::liveness::Liveness;
 use crate::node_message::{MessageKind, NodeMessage, PlayerReceipt};
 use crate::rows::{RowPosition, RowRecorder, RowTemplate};
-use crate::targets::{Rotation, Targets};
+use crate::targets::{Rotation, Target, Targets};
 
 /// The mean pause after the first connection that fails or ends early. Each further one doubles it.
 pub(crate) const RECONNECT_DELAY: Duration = Duration::from_millis(100);
@@ -110,16 +110,23 @@ impl Connection {
             let query = format!("min_height={}", self.seen_height);
             let handshake_start = Instant::now();
             let open = async { self.start_session(target.open_socket(&query).await?).await };
-            let Ok(Ok(socket)) = Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, open)).await
-            else {
-                continue;
+            let socket = match Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, open)).await {
+                Ok(Ok(socket)) => socket,
+                Ok(Err(ClientError::Api { error, .. }))
+                    if !shared.targets.has_better_target(target) =>
+                {
+                    let delay_ms = error.details["retry_after_ms"].as_u64().unwrap_or(0);
+                    delay = delay.max(Duration::from_millis(delay_ms));
+                    continue;
+                }
+                _ => continue,
             };
             if opening.take().is_none() {
                 shared.reconnection_count.fetch_add(1, Ordering::Relaxed);
             }
             let opened_at = Instant::now();
             let mut liveness = Liveness::new(failure_count, opened_at - handshake_start, opened_at);
-            _ = self.exchange_messages(socket, &mut liveness).await;
+            _ = self.exchange_messages(socket, target, &mut liveness).await;
             failure_count = liveness.failure_count + 1;
             self.pending.clear();
             if opened_at.elapsed() >= MIN_STABLE_DURATION {
@@ -172,6 +179,7 @@ impl Connection {
     async fn exchange_messages(
         &mut self,
         mut socket: Socket,
+        target: &Target,
         liveness: &mut Liveness,
     ) -> Result<(), ClientError> {
         let mut resend_time = None;
@@ -183,11 +191,12 @@ impl Connection {
             let resend_timer = OptionFuture::from(resend_time.map(tokio::time::sleep_until));
             tokio::select! {
                 biased;
-                message = socket.receive_message() => if !self.handle_message(message?, liveness) {
+                message = socket.receive_message() => if !self.handle_message(message?, target, liveness) {
                     return Ok(());
                 },
                 () = &mut probe_timer => match liveness.start_probe(Instant::now()) {
                     true => socket.send_message(&ClientMessage::GetStatus {}).await?,
+                    false if self.keep_connection(target, liveness) => {}
                     false => return Ok(()),
                 },
                 Some(submission) = self.submissions.recv() => {
@@ -212,13 +221,28 @@ impl Connection {
         Some((self.pending.values().map(|(time, _)| *time).min()? + timeout).into())
     }
 
+    /// Returns whether the player stays with a late `target`. If all nodes are late, reconnecting
+    /// only adds to their load.
+    fn keep_connection(&self, target: &Target, liveness: &mut Liveness) -> bool {
+        let stays = !self.shared.targets.has_better_target(target);
+        if stays {
+            liveness.keep_connection(Instant::now());
+        }
+        stays
+    }
+
     /// Returns whether the node still serves this connection.
-    fn handle_message(&mut self, message: NodeMessage, liveness: &mut Liveness) -> bool {
+    fn handle_message(
+        &mut self,
+        message: NodeMessage,
+        target: &Target,
+        liveness: &mut Liveness,
+    ) -> bool {
         let (now, subscription) = (Instant::now(), message.subscription);
         match message.kind {
             MessageKind::Result => {
-                let is_ready =
-                    (message.error.as_ref()).is_none_or(|error| error.code != "not_ready");
+                let stays = (message.error.as_ref()).is_none_or(|error| error.code != "not_ready")
+                    || self.keep_connection(target, liveness);
                 let pending = message.id.and_then(|id| self.pending.remove(&id));
                 liveness.record_message(message.receipt.is_some(), !self.pending.is_empty(), now);
                 let result = TransactionResult {
@@ -227,10 +251,10 @@ impl Connection {
                     error: message.error,
                     receipt: message.receipt.map(|receipt| self.record_receipt(receipt)),
                 };
-                if let Some((_, reply)) = pending.filter(|_| is_ready) {
+                if let Some((_, reply)) = pending.filter(|_| stays) {
                     drop(reply.send(result));
                 }
-                return is_ready;
+                return stays;
             }
             MessageKind::Status => {
                 for position in message.subscriptions {
@@ -244,7 +268,8 @@ impl Connection {
                     Duration::from_millis(message.age_ms),
                     !self.pending.is_empty(),
                 );
-                return liveness.record_status(age, message.is_connected, is_waiting, now);
+                return liveness.record_status(age, message.is_connected, is_waiting, now)
+                    || self.keep_connection(target, liveness);
             }
             MessageKind::Subscribed => _ = self.advance_feed(subscription, message.next_height),
             MessageKind::Block => {

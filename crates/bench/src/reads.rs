@@ -89,6 +89,11 @@ impl Reader {
                     Ok(Err(ClientError::Api { error, .. })) if !error.retryable => {
                         return Err(error.code);
                     }
+                    Ok(Err(ClientError::Api { error, .. }))
+                        if attempt_count > 1 || !self.targets.has_better_target(target) =>
+                    {
+                        sleep(backoff.compute_delay([&error])).await;
+                    }
                     Ok(Err(_)) if attempt_count > 1 => sleep(backoff.compute_delay([])).await,
                     _ => {}
                 }

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
+use crate::liveness::MAX_BLOCK_AGE;
 use crate::resumed_branch::BranchTracker;
 
 /// A node that takes longer to report its status counts as hung.
@@ -32,6 +33,8 @@ pub(crate) struct Target {
     /// Whether it takes new requests and sockets.
     is_healthy: watch::Sender<bool>,
     was_probed: AtomicBool,
+    /// Whether its latest block was recent enough for a waiting player at the last probe.
+    is_current: AtomicBool,
 }
 
 impl Target {
@@ -109,6 +112,7 @@ impl Targets {
             connections: Mutex::default(),
             is_healthy: watch::Sender::new(false),
             was_probed: AtomicBool::new(false),
+            is_current: AtomicBool::new(false),
         };
         let targets = Arc::new(Self {
             targets: Vec::from_iter(nodes.iter().chain(fallback_nodes).map(create_target)),
@@ -135,6 +139,15 @@ impl Targets {
             .all(|target| target.was_probed.load(Ordering::Relaxed));
         (rotation.find_healthy(preferred, excluded))
             .or_else(|| may_fall_back.then(|| rotation.find_healthy(fallback, excluded))?)
+    }
+
+    /// Returns whether a client would gain by leaving `target` for another node.
+    pub fn has_better_target(&self, target: &Target) -> bool {
+        self.targets.iter().any(|other| {
+            !std::ptr::eq(other, target)
+                && other.is_healthy()
+                && other.is_current.load(Ordering::Relaxed)
+        })
     }
 
     pub async fn wait_for_healthy(&self, rotation: &Rotation) -> &Target {
@@ -193,6 +206,9 @@ impl Targets {
                 }
                 progressed_at.elapsed() < STALL_TIMEOUT
             });
+            let is_current = (status.as_ref())
+                .is_ok_and(|status| Duration::from_millis(status.age_ms) < MAX_BLOCK_AGE);
+            target.is_current.store(is_current, Ordering::Relaxed);
             let is_healthy = is_alive && status.is_ok_and(|status| status.ready);
             let has_changed = target.set_healthy(is_healthy);
             if !target.was_probed.swap(true, Ordering::Relaxed) || has_changed && is_healthy {
@@ -200,6 +216,31 @@ impl Targets {
             }
             // The jitter keeps the probes of many nodes from coinciding.
             tokio::time::sleep(interval.mul_f64(rand::random_range(0.5..1.5))).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::Router;
+
+    use super::*;
+    use crate::mock_node::start_late_mock_node;
+
+    #[tokio::test]
+    async fn only_another_node_with_a_recent_block_is_better() {
+        for (ages_ms, expected) in [
+            ([3_000, 3_000], [false, false]),
+            ([3_000, 0], [true, false]),
+        ] {
+            let nodes = ages_ms.map(|age_ms| start_late_mock_node(Router::new(), age_ms));
+            let nodes = futures::future::join_all(nodes).await;
+            let (targets, _probes) = Targets::start(&nodes, &[], Protocol::Http1);
+            while !targets.targets.iter().all(Target::is_healthy) {
+                tokio::time::sleep(MIN_PROBE_INTERVAL / 10).await;
+            }
+            let verdicts = [0, 1].map(|index| targets.has_better_target(&targets.targets[index]));
+            assert_eq!(verdicts, expected);
         }
     }
 }
