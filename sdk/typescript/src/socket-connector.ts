@@ -31,7 +31,7 @@ export class SocketConnector {
   #socket: NodeSocket | undefined;
   #credential: Credential | undefined;
   #connecting: Promise<void> | undefined;
-  /** The failed connections and rounds of handshakes since the latest result or block. */
+  /** The failed connections and rounds of handshakes since the latest result or block from a current node. */
   #failureCount = 0;
   #hasRoundFailed = false;
   #retryTime = 0;
@@ -120,6 +120,7 @@ export class SocketConnector {
     const socket: NodeSocket = new NodeSocket(node, webSocket, {
       getResponseTimeoutMs: () => this.#getResponseTimeoutMs(),
       idleTimeoutMs: this.#idleTimeoutMs,
+      maxCurrentAgeMs: transport.responseTimeoutMs,
       onProgress: () => (this.#failureCount = 0),
       onClose: (error) => {
         if (this.#socket !== socket) return;

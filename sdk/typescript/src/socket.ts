@@ -77,7 +77,9 @@ export interface SocketOptions {
   getResponseTimeoutMs: () => number;
   /** How long the connection stays open without a transaction or a subscription. */
   idleTimeoutMs: number;
-  /** Called for each result, block and update of rows. */
+  /** A node whose latest block is older than this is late, however far the timeouts have grown. */
+  maxCurrentAgeMs: number;
+  /** Called for each result, block and update of rows, unless the node is late. */
   onProgress: () => void;
   /** Called once. `error` is undefined if the client has no use for the connection. */
   onClose: (error: MeterchainError | undefined) => void;
@@ -112,6 +114,7 @@ export class NodeSocket {
   #cancelTimer: (() => void) | undefined;
   #probeTime = Infinity;
   #isProbing = false;
+  #isLate = false;
 
   constructor(node: NodeUrl, socket: WebSocketLike, options: SocketOptions) {
     this.node = node;
@@ -316,6 +319,7 @@ export class NodeSocket {
     subscriptions,
   }: ServerMessage & { type: "status" }): void {
     this.#minimumHeight = Math.max(this.#minimumHeight, height);
+    this.#isLate = age_ms > this.#options.maxCurrentAgeMs;
     this.incarnation = incarnation ?? 0;
     this.hasRowSubscriptions = incarnation !== undefined;
     for (const position of subscriptions) this.#queueItem(position.subscription, position);
@@ -335,7 +339,9 @@ export class NodeSocket {
 
   #recordProgress(height: number): void {
     this.#minimumHeight = Math.max(this.#minimumHeight, height);
-    this.#options.onProgress();
+    // While all nodes are late, the timeouts must stay long. Otherwise each move would reconnect.
+    if (this.#isLate) this.#sendJson({ type: "get_status" });
+    else this.#options.onProgress();
   }
 
   #queueItem(number: number, item: SubscriptionItem | RowItem): void {

@@ -96,6 +96,8 @@ class ScriptedNode {
   disconnectionTime = Infinity;
   httpRequestCount = 0;
   incarnation = 0;
+  /** By how many blocks its receipts and its status are late. */
+  lagBlockCount = 0;
   readonly urls: string[] = [];
   readonly sockets = new Set<ScriptedSocket>();
 
@@ -113,7 +115,7 @@ class ScriptedNode {
 
   applyBlock(): void {
     if (this.fault) return;
-    this.blockTime = performance.now();
+    this.blockTime = performance.now() - this.lagBlockCount * SLOT_MS;
     for (const socket of this.sockets) socket.sendFinalMessages();
   }
 
@@ -183,7 +185,7 @@ class ScriptedSocket extends EventTarget {
   }
 
   sendFinalMessages(): void {
-    const { height } = this.node.network;
+    const height = this.node.network.height - this.node.lagBlockCount;
     for (const result of this.#results)
       if (result.receipt.height <= height) this.sendToClient({ type: "result", ...result });
     this.#results = this.#results.filter(({ receipt }) => receipt.height > height);
@@ -431,6 +433,22 @@ test("one missed slot makes no waiting client reconnect", async () => {
   network.missedSlotCount = 1;
   await vi.advanceTimersByTimeAsync(4 * SLOT_MS);
   expect(network.nodes.flatMap((node) => node.urls)).toHaveLength(1);
+});
+
+test("while all nodes lag equally a player stops reconnecting, and afterwards leaves a frozen one in time", async () => {
+  const network = new ScriptedNetwork(2);
+  const client = network.createClient();
+  const countHandshakes = () => network.nodes.flatMap((node) => node.urls).length;
+  for (const node of network.nodes) node.lagBlockCount = 4;
+  for (let index = 0; index < 10; index++)
+    expect((await playMove(network, client)).outcome).toMatchObject({ outcome: "executed" });
+  expect(countHandshakes()).toBe(2);
+
+  for (const node of network.nodes) node.lagBlockCount = 0;
+  collectHeights(client.subscribeBlocks({ fromHeight: 10, topic: "ann" }));
+  await vi.advanceTimersByTimeAsync(20_000);
+  network.nodes.find((node) => node.sockets.size > 0)?.injectFault("frozen");
+  expect((await playMove(network, client)).durationMs).toBeLessThanOrEqual(3 * SLOT_MS);
 });
 
 test("a node that is cut off together with its parent is left one slot later", async () => {
