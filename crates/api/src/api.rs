@@ -8,15 +8,19 @@ use meterchain_chain::ChainState;
 use meterchain_storage::TopicSource;
 use meterchain_types::{FinalBlock, TransactionId};
 use tokio::net::TcpListener;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::config::ApiConfig;
 use crate::context::Context;
 use crate::health::SyncReport;
+use crate::limits::MAX_QUEUE_DELAY;
 use crate::link::{ProvenBlock, ProvenRows, RowsRefusal};
 use crate::queries::indexed_block::IndexedBlock;
 use crate::queries::topic_source::HeadTopics;
 use crate::services::Services;
 use crate::upstream::{GatewayServices, RemoteHead};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The HTTP interface of one node. Clones share it.
 #[derive(Clone)]
@@ -106,6 +110,23 @@ impl Api {
     /// Returns whether later final blocks may exist than the last published one.
     pub fn is_stale(&self) -> bool {
         self.0.source.get_head().is_stale()
+    }
+
+    /// Returns how long a task waits for the caller's thread and then for an I/O thread, as each
+    /// receipt of a gateway does. It pauses first, and returns as soon as the task is late.
+    pub async fn measure_queue_delay(&self) -> Duration {
+        let start_time = Instant::now() + PROBE_INTERVAL;
+        sleep_until(start_time).await;
+        if let Some(runtime) = self.0.io_runtime.get() {
+            let _ = timeout(MAX_QUEUE_DELAY, runtime.spawn(async {})).await;
+        }
+        start_time.elapsed()
+    }
+
+    /// Takes a result of [`Self::measure_queue_delay`]. While those stay long, the API refuses new
+    /// sockets, then reads, and then submissions.
+    pub fn record_queue_delay(&self, delay: Duration) {
+        self.0.load_shedder.record_queue_delay(delay);
     }
 
     /// Reads the TLS certificate and key again, which also happens every few seconds.

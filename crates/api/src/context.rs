@@ -1,12 +1,13 @@
 //! The state that all requests share.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use axum::http::HeaderValue;
 use meterchain_chain::ChainState;
 use meterchain_mempool::MempoolConfig;
 use meterchain_types::{Hash, Lineage, TransactionId};
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::config::ApiConfig;
@@ -14,7 +15,9 @@ use crate::delivery::Delivery;
 use crate::error::{ApiError, ApiResult};
 use crate::http::gateway_routing::ResponseCache;
 use crate::http::socket::SubmissionQueue;
-use crate::limits::{ClientRateLimiter, ConnectionTable, FairPool, RefusalBudget, WakeModerator};
+use crate::limits::{
+    ClientRateLimiter, ConnectionTable, FairPool, LoadShedder, RefusalBudget, WakeModerator,
+};
 use crate::link::RetainedStates;
 use crate::queries::block_loader::BlockLoader;
 use crate::queries::head_state::HeadState;
@@ -68,6 +71,9 @@ pub(crate) struct Context {
     pub rates: ClientRateLimiter,
     pub socket_submissions: SubmissionQueue,
     pub refusal_budget: RefusalBudget,
+    pub load_shedder: LoadShedder,
+    /// Set once the I/O threads run.
+    pub io_runtime: OnceLock<Handle>,
 }
 
 /// What [`Services`] and [`GatewayServices`] both have.
@@ -160,6 +166,8 @@ impl Context {
             socket_submissions: SubmissionQueue::default(),
             rates: ClientRateLimiter::new(config.max_rate_per_client),
             refusal_budget: RefusalBudget::new(config.max_refusal_rate, Instant::now()),
+            load_shedder: LoadShedder::default(),
+            io_runtime: OnceLock::new(),
             config,
             chain_id: common.chain_id,
             is_devnet: common.is_devnet,

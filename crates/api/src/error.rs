@@ -67,10 +67,9 @@ impl ApiError {
     /// Restores the error of a search of the history from its `body`.
     pub fn from_search_failure(body: ErrorBody) -> Self {
         let status = match (body.code.as_str(), body.retryable) {
-            (ARCHIVE_ERROR_CODE | UPSTREAM_ERROR_CODE | "not_ready", _) => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
-            (_, true) => StatusCode::INTERNAL_SERVER_ERROR,
+            ("internal_error", _) => StatusCode::INTERNAL_SERVER_ERROR,
+            ("rate_limited", _) => StatusCode::TOO_MANY_REQUESTS,
+            (_, true) => StatusCode::SERVICE_UNAVAILABLE,
             (_, false) => StatusCode::GONE,
         };
         let body = Box::new(body);

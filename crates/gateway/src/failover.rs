@@ -79,7 +79,7 @@ impl Failover {
             let is_healthy = candidate.is_usable && candidate.is_current;
             history.healthy_since = is_healthy.then(|| history.healthy_since.unwrap_or(now));
             let lead = history.lead.filter(|(height, _)| *height > arrived_height);
-            history.lead = (is_healthy && candidate.height > arrived_height)
+            history.lead = (candidate.is_usable && candidate.height > arrived_height)
                 .then(|| lead.unwrap_or((candidate.height, now)));
         }
         let active = self.active.filter(|_| position.arrivals.is_some());
@@ -105,10 +105,10 @@ impl Failover {
                         .block_height
                         .saturating_sub(arrivals.applied_height)
                         > MAX_UNAPPLIED_BLOCK_COUNT;
+                // Of two followers that lag, the one with the later blocks has the earlier receipts.
                 let has_lead = |history: &History| {
-                    history
-                        .lead
-                        .is_some_and(|(_, time)| now - time >= LAG_TIMEOUT)
+                    (history.healthy_since.is_some() || !candidate.is_current)
+                        && (history.lead).is_some_and(|(_, time)| now - time >= LAG_TIMEOUT)
                 };
                 let settled = find(&|_, history| history.is_settled(now));
                 (healthy.filter(|_| !candidate.is_current))
@@ -237,6 +237,17 @@ mod tests {
         });
         assert_eq!(fixture.advance_time(0), None);
         assert_eq!(fixture.advance_time(600), Some(1));
+    }
+
+    #[test]
+    fn lagging_standby_with_later_blocks_replaces_only_a_lagging_follower() {
+        let mut fixture = Fixture::new();
+        fixture.candidates[1].is_current = false;
+        fixture.candidates[1].height = 15;
+        assert_eq!(fixture.advance_time(0), None);
+        assert_eq!(fixture.advance_time(600), None);
+        fixture.candidates[0].is_current = false;
+        assert_eq!(fixture.advance_time(0), Some(1));
     }
 
     #[test]

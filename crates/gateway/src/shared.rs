@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use meterchain_api::link::CALL_TIMEOUT;
 use meterchain_api::link::{FollowerStatus, Reply, Request};
 use meterchain_api::{ApiError, ApiResult};
 use meterchain_types::SignedHeader;
@@ -23,8 +24,6 @@ use crate::submissions::SubmissionQueue;
 use crate::supervisor::GatewayResources;
 use crate::verifier::Verifier;
 
-/// Covers a failover and the repeated request.
-pub const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// For a request that may read a follower's archive or run a contract.
 pub const LONG_CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -150,8 +149,19 @@ impl Shared {
         duration: Duration,
         check_reply: impl Fn(Reply) -> Result<T, LinkError>,
     ) -> ApiResult<T> {
+        let call = self.call_followers(request, duration, check_reply);
+        call.await.map(|(value, _)| value)
+    }
+
+    /// Like [`Self::call_follower`], and also returns how many sessions have been sent `request`.
+    pub async fn call_followers<T>(
+        &self,
+        request: Request,
+        duration: Duration,
+        check_reply: impl Fn(Reply) -> Result<T, LinkError>,
+    ) -> ApiResult<(T, usize)> {
         let call = async {
-            let mut active = self.active.subscribe();
+            let (mut active, mut attempt_count) = (self.active.subscribe(), 0);
             loop {
                 let session =
                     (active.borrow_and_update().clone()).filter(|session| session.is_open());
@@ -160,8 +170,9 @@ impl Shared {
                     let _ = active.changed().await;
                     continue;
                 };
+                attempt_count += 1;
                 match session.call(request.clone()).await.and_then(&check_reply) {
-                    Ok(value) => return Ok(value),
+                    Ok(value) => return Ok((value, attempt_count)),
                     Err(LinkError::Refused(error)) => return Err(error),
                     Err(error) => session.close(error),
                 }

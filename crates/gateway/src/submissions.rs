@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -12,10 +14,10 @@ use meterchain_api::link::{Admission, MinHeights, Reply, Request};
 use meterchain_types::SignedTransaction;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::error::LinkError;
-use crate::shared::{CALL_TIMEOUT, Session, Shared};
+use crate::shared::{CALL_TIMEOUT, LONG_CALL_TIMEOUT, Session, Shared};
 
 /// Under load, batches start this far apart. A follower admits at longer intervals.
 const BATCH_INTERVAL: Duration = Duration::from_millis(4);
@@ -40,6 +42,8 @@ pub struct SubmissionQueue {
     /// Only submissions with the same heights share a batch, so that none waits for another's.
     batches: Mutex<BTreeMap<MinHeights, Vec<Batch>>>,
     signal: Notify,
+    /// The batches that have waited for longer than [`CALL_TIMEOUT`]. New ones would wait behind them.
+    overdue_count: AtomicUsize,
 }
 
 impl SubmissionQueue {
@@ -49,6 +53,13 @@ impl SubmissionQueue {
         min_heights: MinHeights,
     ) -> oneshot::Receiver<Vec<Admission>> {
         let (sender, receiver) = oneshot::channel();
+        if self.overdue_count.load(Ordering::Relaxed) > 0 {
+            let error = ApiError::overloaded(
+                "this gateway's follower has not answered earlier submissions; retry later or at another node",
+            );
+            drop(sender.send(vec![Admission::Refused(error.into()); transactions.len()]));
+            return receiver;
+        }
         let sizes = transactions
             .iter()
             .map(|transaction| transaction.as_bytes().len());
@@ -94,22 +105,65 @@ async fn send_batch(shared: Arc<Shared>, batch: Batch, min_heights: MinHeights) 
     }
     shared.metrics.submissions.inc_by(count as u64);
     let request = Request::Submit(batch.transactions, min_heights);
-    let call = shared.call_follower(request, CALL_TIMEOUT, |reply| {
+    let mut call = pin!(shared.call_followers(request, LONG_CALL_TIMEOUT, |reply| {
         check_admissions(reply, count)
-    });
-    let reply = call.await.ok();
-    {
-        let mut interests = shared.interests.lock();
-        let mut admissions = reply.iter().flatten();
-        for transaction in transactions {
-            interests.finish_submission(transaction, admissions.next());
+    }));
+    let reply = match timeout(CALL_TIMEOUT, &mut call).await {
+        Ok(reply) => reply.ok(),
+        // A socket that missed a late refusal would wait until the transaction's expiry.
+        Err(_) => {
+            let overdue_count = &shared.submissions.overdue_count;
+            overdue_count.fetch_add(1, Ordering::Relaxed);
+            let reply = call.await.ok();
+            overdue_count.fetch_sub(1, Ordering::Relaxed);
+            reply
         }
-    }
-    // A follower can have admitted a batch without answering.
-    let mut admissions = (reply.unwrap_or_else(|| vec![Admission::Unknown; count])).into_iter();
+    };
+    let admissions = match reply {
+        Some((admissions, attempt_count)) => {
+            record_admissions(&shared, transactions, admissions, attempt_count > 1)
+        }
+        None => {
+            let mut interests = shared.interests.lock();
+            for transaction in transactions {
+                interests.finish_submission(transaction, None);
+            }
+            // A follower can have admitted a batch without answering.
+            vec![Admission::Unknown; count]
+        }
+    };
+    let mut admissions = admissions.into_iter();
     for (count, sender) in batch.senders {
         drop(sender.send(admissions.by_ref().take(count).collect()));
     }
+}
+
+/// Returns the `admissions` that the clients get. If the batch `was_repeated`, an earlier follower can
+/// have admitted it and passed it on, so a refusal proves nothing. The gateway then keeps the
+/// transaction as it keeps any that a previous follower has admitted.
+fn record_admissions(
+    shared: &Arc<Shared>,
+    transactions: Vec<SignedTransaction>,
+    mut admissions: Vec<Admission>,
+    was_repeated: bool,
+) -> Vec<Admission> {
+    let (mut interests, mut kept) = (shared.interests.lock(), Vec::new());
+    for (transaction, admission) in transactions.into_iter().zip(&mut admissions) {
+        if was_repeated && matches!(admission, Admission::Refused(_)) {
+            *admission = Admission::Unknown;
+            kept.push(transaction.clone());
+            interests.finish_submission(transaction, Some(&Admission::Pending));
+        } else {
+            interests.finish_submission(transaction, Some(admission));
+        }
+    }
+    // A later session gets them when it becomes active.
+    if !kept.is_empty()
+        && let Some(session) = shared.active.borrow().clone()
+    {
+        tokio::spawn(resubmit_transactions(shared.clone(), session, kept));
+    }
+    admissions
 }
 
 fn check_admissions(reply: Reply, count: usize) -> Result<Vec<Admission>, LinkError> {

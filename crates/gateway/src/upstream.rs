@@ -93,6 +93,8 @@ impl Shared {
         for (id, finding) in ids.iter().zip(findings) {
             lookups.push(match finding {
                 Finding::Undecided { is_pending } => {
+                    // After a failover, the gateway has transactions that its follower lacks.
+                    let is_pending = is_pending || self.interests.lock().is_pending(id);
                     let head = self.head.borrow();
                     match (head.as_ref()).is_some_and(|head| head.header.slot > id.expiry_slot()) {
                         // The follower applies blocks later than its predecessor.

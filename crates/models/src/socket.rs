@@ -234,7 +234,7 @@ pub struct SocketStatus {
     pub protocol_version: u32,
     /// The height of the latest block that the node has applied.
     pub height: u64,
-    /// The slot of that block.
+    /// The slot of the latest block whose receipts it has sent, which can be above `height`.
     pub slot: u64,
     /// The age of that block, by the node's boot clock.
     pub age_ms: u64,

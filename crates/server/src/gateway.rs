@@ -118,6 +118,13 @@ pub fn run_gateway(config: GatewayNodeConfig) -> anyhow::Result<()> {
             .with_context(|| format!("cannot listen on api_address {}", config.api_address))?;
         let gateway = Gateway::new(&config.gateway, config.api.clone(), resources);
         info!(name = config.name, api_address = %config.api_address, "started");
+        // This thread carries the links, so the probes cover their delay too.
+        let api = gateway.api.clone();
+        tokio::spawn(async move {
+            loop {
+                api.record_queue_delay(api.measure_queue_delay().await);
+            }
+        });
         tokio::select! {
             biased;
             result = handle_signals(&gateway.api) => result.context("cannot handle signals"),

@@ -1226,7 +1226,7 @@ export interface components {
           protocol_version: number;
           /**
            * Format: uint64
-           * @description The slot of that block.
+           * @description The slot of the latest block whose receipts it has sent, which can be above `height`.
            */
           slot: number;
           /**
@@ -1473,7 +1473,7 @@ export interface components {
       protocol_version: number;
       /**
        * Format: uint64
-       * @description The slot of that block.
+       * @description The slot of the latest block whose receipts it has sent, which can be above `height`.
        */
       slot: number;
       /**

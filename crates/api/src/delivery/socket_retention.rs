@@ -5,8 +5,6 @@
 
 use std::time::{Duration, Instant};
 
-use meterchain_types::SLOT_DURATION_US;
-
 use crate::queries::final_head::FinalHead;
 use crate::queries::state_source::StateSource;
 
@@ -30,13 +28,11 @@ impl SocketRetention {
         if !health.can_serve_sockets {
             return Duration::ZERO;
         }
-        let delivered = source.find_block_reference(head, delivered_height);
-        let slot_count = delivered.map_or(0, |block| {
-            block.slot.saturating_sub(head.chain_state.header.slot)
-        });
-        let lead = Duration::from_micros(slot_count.saturating_mul(SLOT_DURATION_US));
-        let remaining_time = (head.max_age.saturating_add(lead)).saturating_sub(health.age);
-        if !health.is_lagging || slot_count > 0 {
+        let (slot, age) = source.find_delivered_slot(head, delivered_height);
+        let remaining_time = head.max_age.saturating_sub(age);
+        // A gateway replaces a lagging follower itself, and others in its region share its followers.
+        let is_gateway = source.get_upstream().is_some();
+        if !health.is_lagging || slot > head.chain_state.header.slot || is_gateway {
             self.grace_end_time = None;
             return remaining_time;
         }

@@ -3,17 +3,23 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use super::Inbox;
 
 /// New requests and new blocks are served between batches of this size.
 const BATCH_SIZE: usize = 32;
+/// Each batch waits for all ready tasks, so under load batches are too rare to keep up with the
+/// blocks. After this time, the remaining personal inboxes are woken together.
+const MAX_PACING_DURATION: Duration = Duration::from_millis(100);
 /// An id or a key with at most this many inboxes is one player's own.
 const MAX_PERSONAL_AUDIENCE: usize = 8;
 
 #[derive(Default)]
 pub struct WakeQueue {
     personal: VecDeque<Arc<Inbox>>,
+    /// Present while `personal` is being woken.
+    pacing_end_time: Option<Instant>,
     /// It can fall behind the blocks, so it holds each inbox only once.
     broadcast: VecDeque<Arc<Inbox>>,
 }
@@ -37,13 +43,19 @@ impl WakeQueue {
             true => &mut self.broadcast,
             false => &mut self.personal,
         };
-        let count = queue.len().min(BATCH_SIZE);
+        let now = Instant::now();
+        let end_time = (self.pacing_end_time.take()).unwrap_or(now + MAX_PACING_DURATION);
+        let count = match now < end_time {
+            true => queue.len().min(BATCH_SIZE),
+            false => queue.len(),
+        };
         for inbox in queue.drain(..count) {
             if is_broadcast {
                 inbox.awaits_broadcast.store(false, Ordering::Relaxed);
             }
             inbox.signal.notify_one();
         }
+        self.pacing_end_time = (!self.personal.is_empty()).then_some(end_time);
         count > 0
     }
 }
@@ -67,5 +79,19 @@ mod tests {
         }
         while queue.wake_batch() {}
         assert!(audience.iter().all(is_woken));
+    }
+
+    #[test]
+    fn players_are_woken_together_once_batches_are_rare() {
+        let (mut queue, spectator) = (WakeQueue::default(), Arc::default());
+        for _ in 0..2 {
+            (0..1_000).for_each(|_| queue.add_inbox(&Arc::default(), 1));
+            queue.add_inbox(&spectator, 1_000);
+            assert!(queue.wake_batch());
+            assert_eq!(queue.personal.len(), 1_000 - BATCH_SIZE);
+            queue.pacing_end_time = (queue.pacing_end_time).map(|time| time - MAX_PACING_DURATION);
+            assert!(queue.wake_batch());
+            assert_eq!((queue.personal.len(), queue.broadcast.len()), (0, 1));
+        }
     }
 }

@@ -14,6 +14,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::feeds::remote_lookup::submit_to_follower;
 use crate::feeds::transaction_tracker::{create_refused_result, create_result};
 use crate::limits::Connection;
+use crate::link::CALL_TIMEOUT;
 use crate::queries::head_state::HeadState;
 use crate::services::Services;
 
@@ -58,6 +59,14 @@ pub async fn admit_transactions(
     transactions: Vec<SignedTransaction>,
     min_heights: MinHeights,
 ) -> Vec<TransactionResult> {
+    if caller.context.gateway.is_some() {
+        // Unlike a socket, a request cannot take the follower's answer later.
+        let ids = Vec::from_iter(transactions.iter().map(SignedTransaction::id));
+        let admit = admit_batch(&caller.context, transactions, min_heights);
+        let create_unknown = |id| create_result(Some(id), TransactionStatus::Unknown);
+        return (Box::pin(timeout(CALL_TIMEOUT, admit)).await)
+            .unwrap_or_else(|_| ids.into_iter().map(create_unknown).collect());
+    }
     let results = admit_batch(&caller.context, transactions, min_heights).await;
     charge_capacity_refusals(&caller.context, &caller.connection, &results);
     results

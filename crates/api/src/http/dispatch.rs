@@ -17,7 +17,7 @@ use crate::http::consistency::{Requirements, parse_requirements, wait_for_head, 
 use crate::http::request_body::{ChunkSource, REQUEST_OVERHEAD_BYTES, RequestBody, discard_body};
 use crate::http::request_scope::{RequestScope, ResponseFreshness};
 use crate::http::routes::{TRANSACTIONS_PATH, answer_submission};
-use crate::limits::{Connection, Lease, Resource};
+use crate::limits::{Connection, Lease, Resource, Work};
 use crate::queries::final_head::FinalHead;
 use crate::trusted_proxies::find_client_address;
 
@@ -112,6 +112,9 @@ impl Dispatcher {
         // A player whose address is over its rate needs a socket to authenticate.
         if !(path == SOCKET_PATH && request.headers().contains_key(header::UPGRADE)) {
             charge?;
+        }
+        if let Some(work) = classify_work(path).filter(|_| !self.connection.is_admin) {
+            self.context.load_shedder.admit_work(work)?;
         }
         let mut requirements = parse_requirements(&self.context, request.headers())?;
         // A socket has a parameter of its own, because browsers cannot set its headers.
@@ -209,6 +212,17 @@ impl Dispatcher {
             .connection
             .acquire_lease(Resource::Bytes, unread_bytes as usize);
         wait_for_head(&self.context, min_height).await
+    }
+}
+
+/// Returns `None` for health checks, and for the status of a transaction that may have been accepted.
+fn classify_work(path: &str) -> Option<Work> {
+    match path {
+        SOCKET_PATH => Some(Work::Socket),
+        TRANSACTIONS_PATH => Some(Work::Submission),
+        "/v1/status" => None,
+        _ if path.starts_with(TRANSACTIONS_PATH) => None,
+        _ => path.starts_with("/v1/").then_some(Work::Read),
     }
 }
 

@@ -28,6 +28,8 @@ pub use crate::rows::{RowQuery, RowsRefusal};
 /// The number is the version of the messages.
 pub const LINK_PATH: &str = "/link/1";
 
+/// How long a gateway waits for a follower. It covers a failover and the repeated request.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// A follower abandons a [`Request::LookUp`] after this long, before its gateway does.
 pub const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meterchain_models::BlockReference;
 use meterchain_storage::HistoryStore;
-use meterchain_types::{Lineage, LocalFault, Name, SignedHeader, TransactionId};
+use meterchain_types::{Lineage, LocalFault, Name, SLOT_DURATION_US, SignedHeader, TransactionId};
 use parking_lot::Mutex;
 use serde_json::json;
 use tokio::sync::watch;
@@ -204,6 +204,15 @@ impl StateSource {
             true => Some((&*head.chain_state.header).into()),
             false => Some((&*self.get_cached_block(height)?.block.header).into()),
         }
+    }
+
+    /// Returns the slot and the age of the block at `delivered_height`, or of `head` if that is later.
+    pub fn find_delivered_slot(&self, head: &FinalHead, delivered_height: u64) -> (u64, Duration) {
+        let applied_slot = head.chain_state.header.slot;
+        let delivered = self.find_block_reference(head, delivered_height);
+        let slot = delivered.map_or(applied_slot, |block| block.slot.max(applied_slot));
+        let lead = Duration::from_micros((slot - applied_slot).saturating_mul(SLOT_DURATION_US));
+        (slot, head.get_health().age.saturating_sub(lead))
     }
 
     pub fn select_history(&self, reads_archive: bool) -> ApiResult<HistoryStore> {

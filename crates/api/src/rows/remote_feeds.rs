@@ -23,7 +23,8 @@ use crate::error::ApiResult;
 use crate::limits::Resource;
 use crate::link::{ProvenRows, RowNotice};
 
-const QUEUE_LENGTH: usize = 64;
+/// A full queue delays the link's receipts. New subscriptions can cause a batch every millisecond.
+const QUEUE_LENGTH: usize = 1_024;
 /// New subscriptions cause batches at any rate, so this many rounds of wakeups do not wait for them.
 const MIN_WAKE_ROUND_COUNT: usize = 16;
 /// A feed that is further behind reads its rows again, so that it holds few proofs.
@@ -152,10 +153,15 @@ pub async fn accept_rows(context: &Context, rows: ProvenRows) -> Result<(), Rows
 pub(super) async fn update_remote_feeds(context: Arc<Context>) {
     let mut batches = context.rows.remote_feeds.receiver.lock().await;
     let mut wakeups = WakeQueue::default();
-    while let Some(batch) = batches.recv().await {
-        let (job_context, is_last) = (context.clone(), batch.is_last);
+    loop {
+        // Each job waits twice for an I/O thread, so it takes all that has arrived meanwhile.
+        let mut arrived = Vec::new();
+        batches.recv_many(&mut arrived, QUEUE_LENGTH).await;
+        let (job_context, is_last) = (context.clone(), arrived.iter().any(|batch| batch.is_last));
         let job = spawn_blocking(move || {
-            (job_context.rows.remote_feeds).apply_batch(&job_context, batch, &mut wakeups);
+            for batch in arrived {
+                (job_context.rows.remote_feeds).apply_batch(&job_context, batch, &mut wakeups);
+            }
             wakeups
         });
         wakeups = job.await.expect("the update of the row feeds has panicked");

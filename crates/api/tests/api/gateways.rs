@@ -16,11 +16,11 @@ use crate::server::{get_error, send_request};
 
 const ROW_PATH: &str = "/v1/contracts/arcade/tables/balances/rows/player0";
 
-fn sign_transfer(fixture: &Fixture, sender: &str) -> SignedTransaction {
+pub fn sign_transfer(fixture: &Fixture, sender: &str) -> SignedTransaction {
     (fixture.follower).sign_arcade_call(sender, "transfer", json!({ "to": "player5", "amount": 1 }))
 }
 
-fn count_requests(relay: &Relay, is_counted: impl Fn(&Request) -> bool) -> usize {
+pub fn count_requests(relay: &Relay, is_counted: impl Fn(&Request) -> bool) -> usize {
     let messages = relay.messages.lock();
     (messages.iter())
         .filter(

@@ -7,6 +7,7 @@ mod fair_shares;
 mod faulty_disk;
 mod feeds;
 mod gateway_fixture;
+mod gateway_overload;
 mod gateway_rows;
 mod gateways;
 mod incarnations;

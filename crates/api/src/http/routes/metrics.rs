@@ -55,6 +55,13 @@ fn append_api_metrics(scope: &RequestScope, text: &mut String) -> prometheus::Re
     let refused_sockets = IntCounter::new("meterchain_api_refused_sockets_total", help)?;
     refused_sockets.inc_by(connections.get_refused_socket_count() as u64);
     registry.register(Box::new(refused_sockets))?;
+    let shedder = &scope.context.load_shedder;
+    let help = "A gateway refuses new sockets from level 2, reads from 3, and submissions at 4";
+    add_gauge("overload_level", help, shedder.get_level().into())?;
+    let help = "Requests and socket messages that a gateway has refused for lack of CPU";
+    let shed_requests = IntCounter::new("meterchain_api_shed_requests_total", help)?;
+    shed_requests.inc_by(shedder.get_refusal_count());
+    registry.register(Box::new(shed_requests))?;
     let help = "Connections closed to keep a resource within its limit";
     let evictions = IntCounterVec::new(
         Opts::new("meterchain_api_evictions_total", help),

@@ -16,7 +16,7 @@ use crate::feeds::transaction_tracker::{RESULT_BYTES, create_refused_result};
 use crate::http::request_body::parse_json_object;
 use crate::http::socket::channel::SessionResult;
 use crate::http::socket::submission_queue::{Submission, queue_submission};
-use crate::limits::Resource;
+use crate::limits::{Resource, Work};
 
 /// The socket is not read beyond this many bytes before the session answers.
 const MAX_BATCH_BYTES: usize = 64 << 10;
@@ -70,6 +70,20 @@ impl Session {
         }
         let charge = self.caller.charge_requests(transactions.len());
         let allows_lookups = charge.is_ok();
+        // A lookup would cost as much as the submission.
+        if let Err(error) = self
+            .caller
+            .context
+            .load_shedder
+            .admit_work(Work::Submission)
+        {
+            for transaction in &transactions {
+                (self.caller.context.record_refusal)(&error.body.code);
+                let result = create_refused_result(Some(transaction.id()), error.clone());
+                self.channel.queue_message(&ServerMessage::Result(result));
+            }
+            return Ok(());
+        }
         if let Err(error) = charge.and_then(|()| check_submissions_allowed(&self.caller)) {
             let head = self.caller.context.source.get_head();
             for id in transactions.iter().map(SignedTransaction::id) {

@@ -238,14 +238,16 @@ impl Session {
             entry.update_position()
         });
         let positions = positions.chain(self.rows.report_positions(freshness.incarnation));
+        // A client leaves a node whose block is old, and receipts do not wait for the replay.
+        let (slot, age) = context.source.find_delivered_slot(&head, max_height);
         let status = SocketStatus {
             challenge: (self.reported_status.is_none()).then_some(self.authenticator.challenge),
             chain_id: context.chain_id,
             protocol_version: head.chain_state.epoch.protocol_version,
             incarnation: freshness.incarnation,
             height: freshness.height,
-            slot: head.chain_state.header.slot,
-            age_ms: freshness.age_ms,
+            slot,
+            age_ms: age.as_millis() as u64,
             stale: freshness.stale,
             is_connected: (head.report.is_connected)(),
             subscriptions: positions.collect(),
