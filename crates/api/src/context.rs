@@ -11,7 +11,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::config::ApiConfig;
-use crate::delivery::Delivery;
+use crate::delivery::{Delivery, Wakeups};
 use crate::error::{ApiError, ApiResult};
 use crate::http::gateway_routing::ResponseCache;
 use crate::http::socket::SubmissionQueue;
@@ -194,6 +194,11 @@ impl Context {
     /// Wakes whatever waits for a block or for a change of health.
     pub fn notify_head_change(&self) {
         self.delivery.notify_head_change();
+        self.wake_moderator.end_pause();
+    }
+
+    pub fn queue_wakeups(&self, wakeups: Wakeups) {
+        self.delivery.wake_queue.push_wakeups(wakeups);
         self.wake_moderator.end_pause();
     }
 

@@ -22,7 +22,7 @@ use tokio::sync::Notify;
 
 use self::registry::Registry;
 pub use self::task::deliver_blocks;
-pub use self::wake_queue::WakeQueue;
+pub use self::wake_queue::{WakeQueue, Wakeups};
 pub use self::watchers::Notice;
 use self::watchers::Watchers;
 use crate::limits::Lease;
@@ -81,6 +81,7 @@ struct Subscribers {
 }
 
 pub struct Delivery {
+    pub wake_queue: WakeQueue,
     watchers: Watchers,
     subscribers: Mutex<Subscribers>,
     /// The latest delivered block. It changes only under the lock of `subscribers`.
@@ -97,6 +98,7 @@ pub struct Delivery {
 impl Delivery {
     pub fn new(height: u64) -> Self {
         Self {
+            wake_queue: WakeQueue::default(),
             watchers: Watchers::default(),
             subscribers: Mutex::default(),
             applied_height: height.into(),

@@ -5,11 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use meterchain_types::{Block, Name};
-use tokio::task::yield_now;
 use tokio::time::timeout;
 
 use super::socket_retention::SocketRetention;
-use super::wake_queue::WakeQueue;
+use super::wake_queue::Wakeups;
 use super::{Delivery, Interest, MAX_UNAPPLIED_BLOCK_COUNT, Subscriber, Subscribers};
 use crate::limits::ConnectionTable;
 use crate::queries::indexed_block::IndexedBlock;
@@ -23,11 +22,9 @@ pub async fn deliver_blocks(
     connections: &ConnectionTable,
 ) {
     let (mut applied_height, mut status) = (delivery.get_height(), None);
-    // No inbox is woken before it has all of a block's notices, so each socket writes once.
-    let mut wakeups = WakeQueue::default();
     let mut retention = SocketRetention::default();
     loop {
-        let head = source.get_head();
+        let (head, mut wakeups) = (source.get_head(), Wakeups::default());
         let header = &head.chain_state.header;
         let previous_heights = (applied_height, delivery.get_height());
         if header.height > applied_height {
@@ -61,8 +58,8 @@ pub async fn deliver_blocks(
             true => (!dismisses_sockets).then_some(retention_time),
         };
         drop(head);
+        delivery.wake_queue.push_wakeups(wakeups);
         match staleness_time {
-            _ if wakeups.wake_batch() => yield_now().await,
             Some(duration) => drop(timeout(duration, delivery.signal.notified()).await),
             None => delivery.signal.notified().await,
         }
@@ -74,7 +71,7 @@ fn deliver_applied_blocks(
     delivery: &Delivery,
     heights: Range<u64>,
     slot: u64,
-    wakeups: &mut WakeQueue,
+    wakeups: &mut Wakeups,
 ) {
     let blocks: Option<Vec<_>> = (heights.clone())
         .map(|height| source.recent_blocks.get_block(height))
@@ -126,7 +123,7 @@ fn deliver_block(
     delivery: &Delivery,
     block: &IndexedBlock,
     is_applied: bool,
-    wakeups: &mut WakeQueue,
+    wakeups: &mut Wakeups,
 ) {
     let height = block.block.header.height;
     if height > delivery.get_height() {
@@ -151,15 +148,10 @@ fn list_subscribed_fields(
 }
 
 impl Subscribers {
-    fn mark_subscribers(
-        &self,
-        source: &StateSource,
-        block: &IndexedBlock,
-        wakeups: &mut WakeQueue,
-    ) {
+    fn mark_subscribers(&self, source: &StateSource, block: &IndexedBlock, wakeups: &mut Wakeups) {
         let height = block.block.header.height;
         let heights = height..height + 1;
-        let mark_members = |interest: Interest, wakeups: &mut WakeQueue| {
+        let mark_members = |interest: Interest, wakeups: &mut Wakeups| {
             mark_heights(self.by_interest.get_members(&interest), &heights, wakeups);
         };
         for field in list_subscribed_fields(self.subscriber_counts) {
@@ -175,14 +167,14 @@ impl Subscribers {
         mark_members(Interest::EveryBlock, wakeups);
     }
 
-    fn mark_all_subscribers(&self, heights: &Range<u64>, wakeups: &mut WakeQueue) {
+    fn mark_all_subscribers(&self, heights: &Range<u64>, wakeups: &mut Wakeups) {
         for (_, subscribers) in self.by_interest.iter_entries() {
             mark_heights(subscribers, heights, wakeups);
         }
     }
 }
 
-fn mark_heights(subscribers: &[Arc<Subscriber>], heights: &Range<u64>, wakeups: &mut WakeQueue) {
+fn mark_heights(subscribers: &[Arc<Subscriber>], heights: &Range<u64>, wakeups: &mut Wakeups) {
     for subscriber in subscribers {
         let mut marked_heights = subscriber.marked_heights.lock();
         let marked = marked_heights.get_or_insert(heights.clone());

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use super::Inbox;
 use super::registry::Registry;
-use super::wake_queue::WakeQueue;
+use super::wake_queue::Wakeups;
 use crate::queries::indexed_block::estimate_entry_bytes;
 
 /// The I/O threads add and remove watchers while a block is matched.
@@ -69,7 +69,7 @@ impl Watchers {
     }
 
     /// Gives each entry of `block` to its watchers. Only sockets get one unless it `is_applied`.
-    pub fn notify_entries(&self, block: &Block, is_applied: bool, wakeups: &mut WakeQueue) {
+    pub fn notify_entries(&self, block: &Block, is_applied: bool, wakeups: &mut Wakeups) {
         // The cache misses of a loop without locks overlap.
         let ids = Vec::from_iter(block.entries.iter().map(|entry| entry.transaction.id()));
         for (id, entry) in ids.into_iter().zip(block.entries.iter()) {
@@ -92,11 +92,7 @@ impl Watchers {
     }
 
     /// Makes the watchers of each id for which `is_due` holds search for it.
-    pub fn request_searches(
-        &self,
-        is_due: impl Fn(&TransactionId) -> bool,
-        wakeups: &mut WakeQueue,
-    ) {
+    pub fn request_searches(&self, is_due: impl Fn(&TransactionId) -> bool, wakeups: &mut Wakeups) {
         for shard in &self.0 {
             for (id, inboxes) in shard.lock().iter_entries().filter(|(id, _)| is_due(id)) {
                 for inbox in inboxes {

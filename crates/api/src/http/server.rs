@@ -75,6 +75,14 @@ pub async fn serve_connections(context: Arc<Context>, listener: TcpListener) -> 
         deliver_blocks(&context.source, &context.delivery, &context.connections).await
     };
     tasks.spawn_on(deliver(context.clone()), handle);
+    for _ in 0..context.config.get_io_thread_count() {
+        let wake = async |context: Arc<Context>| {
+            (context.delivery.wake_queue)
+                .wake_inboxes(&context.wake_moderator)
+                .await
+        };
+        tasks.spawn_on(wake(context.clone()), handle);
+    }
     tasks.spawn_on(update_feeds(context.clone()), handle);
     if let Some(tls) = tls.clone() {
         let context = context.clone();

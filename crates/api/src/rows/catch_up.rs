@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use meterchain_state::PastState;
 use meterchain_types::state_key;
-use tokio::task::yield_now;
 use tokio::time::sleep;
 
 use super::feed::{Feed, Position, Update, compute_max_backlog_bytes};
@@ -14,7 +13,7 @@ use super::updater::BlockState;
 use super::window::{Delta, Window, find_run};
 use crate::caller::{Caller, OVERLOAD_RETRY_DELAY};
 use crate::context::Context;
-use crate::delivery::WakeQueue;
+use crate::delivery::Wakeups;
 use crate::error::{ApiError, ApiResult};
 use crate::limits::Resource;
 
@@ -57,7 +56,7 @@ pub fn start_catch_up(feed: Arc<Feed>, mut loaded: Option<LoadedRows>) {
                     None
                 }
             };
-            wake_members(&feed).await;
+            wake_members(context, &feed);
             if loaded.is_none() {
                 return;
             }
@@ -65,12 +64,10 @@ pub fn start_catch_up(feed: Arc<Feed>, mut loaded: Option<LoadedRows>) {
     });
 }
 
-pub async fn wake_members(feed: &Feed) {
-    let mut wakeups = WakeQueue::default();
+pub fn wake_members(context: &Context, feed: &Feed) {
+    let mut wakeups = Wakeups::default();
     feed.queue_wakeups(&mut wakeups);
-    while wakeups.wake_batch() {
-        yield_now().await;
-    }
+    context.queue_wakeups(wakeups);
 }
 
 /// Returns `None` once the updater has the feed.

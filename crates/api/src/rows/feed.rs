@@ -14,7 +14,7 @@ use super::Progress;
 use super::query::{RowQuery, Selection};
 use super::window::{Delta, Window, report_closed_owner};
 use crate::caller::Caller;
-use crate::delivery::{Inbox, WakeQueue};
+use crate::delivery::{Inbox, Wakeups};
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{Lease, Resource};
 use crate::queries::indexes::report_incomplete_index;
@@ -286,7 +286,7 @@ impl Feed {
         state.phase = Phase::Failed(error);
     }
 
-    pub fn queue_wakeups(&self, wakeups: &mut WakeQueue) {
+    pub fn queue_wakeups(&self, wakeups: &mut Wakeups) {
         let state = self.state.lock();
         for (_, member) in &state.members {
             wakeups.add_inbox(&member.inbox, state.members.len());

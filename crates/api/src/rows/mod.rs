@@ -28,7 +28,7 @@ pub use self::remote_feeds::{RowsRefusal, accept_rows};
 pub use self::subscription::{RowMessage, RowSubscription};
 use self::updater::Updater;
 use crate::context::Context;
-use crate::delivery::{Inbox, WakeQueue};
+use crate::delivery::{Inbox, Wakeups};
 
 /// The feeds of one node.
 #[derive(Default)]
@@ -101,17 +101,6 @@ impl RowHub {
     }
 }
 
-/// Wakes the next sockets, and returns whether there were any. They are enough for the other I/O
-/// threads to take a share, which would otherwise pause as idle while this one writes alone.
-fn wake_sockets(context: &Context, wakeups: &mut WakeQueue) -> bool {
-    const BATCH_COUNT: usize = 4;
-    let has_woken = (0..BATCH_COUNT).filter(|_| wakeups.wake_batch()).count() > 0;
-    if has_woken {
-        context.wake_moderator.end_pause();
-    }
-    has_woken
-}
-
 /// The height up to which every current feed is complete, so that a block need not visit the feeds
 /// that it does not change.
 #[derive(Default)]
@@ -125,7 +114,7 @@ impl Progress {
         self.height.load(Ordering::Acquire)
     }
 
-    fn set_height(&self, height: u64, wakeups: &mut WakeQueue) {
+    fn set_height(&self, height: u64, wakeups: &mut Wakeups) {
         let mut inboxes = self.waiting_inboxes.lock();
         self.height.store(height, Ordering::Release);
         for inbox in std::mem::take(&mut *inboxes).values() {

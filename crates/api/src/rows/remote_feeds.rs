@@ -9,24 +9,21 @@ use meterchain_state::{ChangeSet, PartialState, StateReader};
 use meterchain_types::{LocalFault, SignedHeader};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tokio::task::{spawn_blocking, yield_now};
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::catch_up::wake_members;
 use super::feed::{Feed, Position};
 use super::query::{Selection, TableLayout};
-use super::wake_sockets;
 use crate::caller::{Caller, OVERLOAD_RETRY_DELAY};
 use crate::context::Context;
-use crate::delivery::WakeQueue;
+use crate::delivery::Wakeups;
 use crate::error::ApiResult;
 use crate::limits::Resource;
 use crate::link::{ProvenRows, RowNotice};
 
 /// A full queue delays the link's receipts. New subscriptions can cause a batch every millisecond.
 const QUEUE_LENGTH: usize = 1_024;
-/// New subscriptions cause batches at any rate, so this many rounds of wakeups do not wait for them.
-const MIN_WAKE_ROUND_COUNT: usize = 16;
 /// A feed that is further behind reads its rows again, so that it holds few proofs.
 const MAX_BACKLOG_LENGTH: usize = 16;
 
@@ -99,7 +96,7 @@ impl RemoteFeeds {
     }
 
     /// Applies `batch`. The feeds that it has changed are woken later.
-    fn apply_batch(&self, context: &Context, batch: Batch, wakeups: &mut WakeQueue) {
+    fn apply_batch(&self, context: &Context, batch: Batch, wakeups: &mut Wakeups) {
         for (number, notice) in batch.notices {
             let Some(remote) = self.by_number.lock().get(&number).cloned() else {
                 continue;
@@ -152,26 +149,23 @@ pub async fn accept_rows(context: &Context, rows: ProvenRows) -> Result<(), Rows
 /// Keeps a gateway's feeds current. It never returns.
 pub(super) async fn update_remote_feeds(context: Arc<Context>) {
     let mut batches = context.rows.remote_feeds.receiver.lock().await;
-    let mut wakeups = WakeQueue::default();
+    let mut wakeups = Wakeups::default();
     loop {
         // Each job waits twice for an I/O thread, so it takes all that has arrived meanwhile.
         let mut arrived = Vec::new();
         batches.recv_many(&mut arrived, QUEUE_LENGTH).await;
-        let (job_context, is_last) = (context.clone(), arrived.iter().any(|batch| batch.is_last));
+        let context = context.clone();
         let job = spawn_blocking(move || {
             for batch in arrived {
-                (job_context.rows.remote_feeds).apply_batch(&job_context, batch, &mut wakeups);
+                let is_last = batch.is_last;
+                (context.rows.remote_feeds).apply_batch(&context, batch, &mut wakeups);
+                if is_last {
+                    context.queue_wakeups(std::mem::take(&mut wakeups));
+                }
             }
             wakeups
         });
         wakeups = job.await.expect("the update of the row feeds has panicked");
-        let mut round_count = 0;
-        while (batches.is_empty() || (is_last && round_count < MIN_WAKE_ROUND_COUNT))
-            && wake_sockets(&context, &mut wakeups)
-        {
-            round_count += 1;
-            yield_now().await;
-        }
     }
 }
 
@@ -195,7 +189,7 @@ fn start_reload(remote: Arc<RemoteFeed>) {
                     true
                 }
             };
-            wake_members(&remote.feed).await;
+            wake_members(&owner.context, &remote.feed);
             if is_done {
                 return;
             }

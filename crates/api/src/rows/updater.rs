@@ -14,16 +14,15 @@ use meterchain_types::Name;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::sync::watch;
-use tokio::task::{spawn_blocking, yield_now};
+use tokio::task::spawn_blocking;
 
 use super::catch_up::{LoadedRows, MAX_LAG_BLOCK_COUNT, start_catch_up};
 use super::feed::{Feed, Position};
 use super::prefix_join::join_prefixes;
 use super::query::{Selection, TableLayout};
-use super::wake_sockets;
 use super::window::WriteRun;
 use crate::context::Context;
-use crate::delivery::WakeQueue;
+use crate::delivery::Wakeups;
 use crate::error::ApiResult;
 use crate::queries::final_head::FinalHead;
 
@@ -158,7 +157,7 @@ impl Updater {
     }
 
     /// Applies the next block, or else skips to `head`. Returns false if its state is unavailable.
-    fn advance(&self, context: &Context, head: &FinalHead, wakeups: &mut WakeQueue) -> bool {
+    fn advance(&self, context: &Context, head: &FinalHead, wakeups: &mut Wakeups) -> bool {
         let head_height = head.chain_state.header.height;
         let read_block = |height| BlockState::read(context, head, height).ok().flatten();
         let next_block = (self.find_height_on_branch(head))
@@ -217,7 +216,7 @@ impl Updater {
         &self,
         block: &BlockState,
         matches: Vec<(SelectedFeed, WriteRuns<'_>)>,
-        wakeups: &mut WakeQueue,
+        wakeups: &mut Wakeups,
     ) {
         let deadline = Instant::now() + MAX_INLINE_TIME;
         for ((feed, selection), mut runs) in matches {
@@ -326,8 +325,6 @@ fn count_writes(runs: &[WriteRun<'_>]) -> usize {
 
 /// Keeps a node's feeds current. It never returns.
 pub async fn update_local_feeds(context: Arc<Context>) {
-    // No inbox is woken before all feeds have a block's changes, so each socket writes once.
-    let mut wakeups = WakeQueue::default();
     let mut unreadable_head = None;
     let identify_head = |head: &FinalHead| (head.generation, head.chain_state.header.height);
     loop {
@@ -335,15 +332,14 @@ pub async fn update_local_feeds(context: Arc<Context>) {
             context.rows.updater.find_height_on_branch(head) != Some(head.chain_state.header.height)
                 && unreadable_head != Some(identify_head(head))
         };
-        while !is_new(&context.source.get_head()) && wake_sockets(&context, &mut wakeups) {
-            yield_now().await;
-        }
         context.source.wait_until_head(is_new).await;
         let (context, head) = (context.clone(), context.source.get_head());
         let job = spawn_blocking(move || {
+            let mut wakeups = Wakeups::default();
             let has_advanced = (context.rows.updater).advance(&context, &head, &mut wakeups);
-            (wakeups, (!has_advanced).then(|| identify_head(&head)))
+            context.queue_wakeups(wakeups);
+            (!has_advanced).then(|| identify_head(&head))
         });
-        (wakeups, unreadable_head) = job.await.expect("the update of the row feeds has panicked");
+        unreadable_head = job.await.expect("the update of the row feeds has panicked");
     }
 }
