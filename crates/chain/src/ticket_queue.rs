@@ -100,6 +100,15 @@ impl ChainState {
         Ok(requests)
     }
 
+    /// Returns all tickets that are not settled, each contract's oldest first.
+    pub fn list_pending_tickets(&self) -> Result<Vec<Ticket>, LocalFault> {
+        let mut tickets = Vec::new();
+        for (key, value) in (self.state).scan(&[TICKET_PREFIX, PAGE_TAG], None, usize::MAX)? {
+            tickets.extend(decode_record::<Vec<Ticket>>(&key, &value)?);
+        }
+        Ok(tickets)
+    }
+
     /// Returns the request of the block at `height`, if the next block can record its seed.
     pub fn get_seed_request(&self, height: u64) -> Result<Option<SeedRequest>, LocalFault> {
         let request = read_record(&self.state, &create_height_key(REQUEST_TAG, height))?;

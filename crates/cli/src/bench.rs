@@ -13,8 +13,8 @@ use meterchain_bench::{
 };
 use meterchain_client::{Client, MAX_BATCH_SIZE, NodeClient, Protocol};
 use meterchain_crypto::SecretKey;
-use meterchain_devnet::{Devnet, FULL_BALANCE_HOLDER, get_player_name};
-use meterchain_server::{load_genesis, read_key_file};
+use meterchain_devnet::{FULL_BALANCE_HOLDER, get_player_name};
+use meterchain_server::read_key_file;
 use meterchain_types::Name;
 use serde::de::IgnoredAny;
 use strum::VariantNames;
@@ -201,7 +201,7 @@ impl TrafficOptions {
             .transpose()?;
         let mut accounts = match (&keyed_accounts, &network.devnet) {
             (Some(accounts), _) => accounts.iter().map(|(name, _)| *name).collect(),
-            (None, Some(devnet)) => list_genesis_players(devnet)?,
+            (None, Some(devnet)) => devnet.list_player_names()?,
             (None, None) => (0..count_players(&network.client).await?)
                 .map(get_player_name)
                 .collect(),
@@ -306,20 +306,6 @@ fn load_keyed_accounts(
         Ok((row.name, *seed))
     };
     rows.iter().map(find_seed).collect()
-}
-
-fn list_genesis_players(devnet: &Devnet) -> anyhow::Result<Vec<Name>> {
-    let genesis = load_genesis(&devnet.get_genesis_path())?;
-    let is_player = |name: &Name| {
-        *name != Name::OPERATOR
-            && genesis
-                .contracts
-                .iter()
-                .all(|contract| contract.name != *name)
-    };
-    let mut names = genesis.list_account_names()?;
-    names.retain(is_player);
-    Ok(names)
 }
 
 /// Finds the number of accounts `player0…` by bisection.

@@ -113,6 +113,11 @@ impl Network {
             .context("--url needs --genesis FILE, from which the replay starts")
     }
 
+    /// Returns the snapshot that takes the place of the genesis, if the devnet is a copy of another chain.
+    pub fn get_start_snapshot_path(&self) -> Option<PathBuf> {
+        self.devnet.as_ref()?.get_start_snapshot_path()
+    }
+
     /// Returns the nodes that `targets` name: each is a URL, a node's name, `producers` or `followers`.
     pub fn resolve_nodes(&self, targets: &[String]) -> anyhow::Result<Vec<NodeClient>> {
         let mut urls = Vec::new();
@@ -199,7 +204,9 @@ impl Network {
 
     /// For a devnet's `arcade` contract, the genesis ABI applies while no node is ready.
     pub async fn get_abi(&self, contract: Name) -> anyhow::Result<Abi> {
-        let has_genesis_abi = self.devnet.is_some() && contract.as_str() == "arcade";
+        let has_genesis_abi = self.devnet.is_some()
+            && self.get_start_snapshot_path().is_none()
+            && contract.as_str() == "arcade";
         let result = match has_genesis_abi {
             true => self.client.get_abi(contract).await,
             // The connections of an idle command can have closed unnoticed.

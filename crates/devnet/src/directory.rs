@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use meterchain_server::load_genesis;
-use meterchain_types::Hash;
+use meterchain_types::{Hash, Name};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -38,6 +38,15 @@ pub struct Topology {
     pub placement: Option<Placement>,
     /// The regions of a devnet without a placement.
     pub regions: Option<RegionLayout>,
+}
+
+impl Topology {
+    pub(crate) fn list_producer_names(&self) -> anyhow::Result<Vec<Name>> {
+        let producers = list_roles(self)
+            .into_iter()
+            .take(self.producer_count.into());
+        producers.map(|(name, _)| Ok(name.parse()?)).collect()
+    }
 }
 
 /// The machines of a distributed devnet.
@@ -83,6 +92,17 @@ impl Devnet {
         topology: &Topology,
         settings: &GenesisSettings,
     ) -> anyhow::Result<Self> {
+        let genesis = create_genesis(settings, &topology.list_producer_names()?)?;
+        Self::create_files(directory, topology, &genesis, |_| Ok(()))
+    }
+
+    /// `add_files` runs once `genesis` is written, and before any node has a directory.
+    pub(crate) fn create_files(
+        directory: &Path,
+        topology: &Topology,
+        genesis: &impl Serialize,
+        add_files: impl FnOnce(&mut Self) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Self> {
         let roles = list_roles(topology);
         ensure!(
             topology.gateway_count == 0 || topology.follower_count > 0,
@@ -93,12 +113,6 @@ impl Devnet {
             "a devnet has at most {MAX_NODE_COUNT} nodes, got {}",
             roles.len()
         );
-        let producer_names = roles[..topology.producer_count.into()]
-            .iter()
-            .map(|(name, _)| name.parse())
-            .collect::<Result<Vec<_>, _>>()?;
-        let genesis = create_genesis(settings, &producer_names)?;
-
         fs::create_dir_all(directory)
             .with_context(|| format!("cannot create directory {}", directory.display()))?;
         let directory = directory.canonicalize()?;
@@ -125,6 +139,7 @@ impl Devnet {
                 is_distributed: topology.placement.is_some(),
                 nodes,
                 regions: topology.regions.clone(),
+                copy_of: None,
             },
         };
         let _lock = devnet.lock_directory()?;
@@ -136,11 +151,12 @@ impl Devnet {
         let path = devnet.get_genesis_path();
         let write_genesis = || {
             let mut writer = BufWriter::new(File::create(&path)?);
-            serde_json::to_writer(&mut writer, &genesis)?;
+            serde_json::to_writer(&mut writer, genesis)?;
             writer.flush()
         };
         write_genesis().with_context(|| format!("cannot write {}", path.display()))?;
         devnet.manifest.chain_id = load_genesis(&path)?.compute_chain_id();
+        add_files(&mut devnet)?;
         devnet.create_node_files(topology.worker_threads)?;
         if !devnet.manifest.is_distributed {
             devnet

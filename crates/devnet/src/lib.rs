@@ -6,6 +6,7 @@
 
 mod backfill;
 mod control;
+mod copy;
 mod directory;
 mod faults;
 mod genesis;
@@ -20,6 +21,7 @@ mod status;
 mod supervisor;
 
 pub use backfill::Backfill;
+pub use copy::CopySettings;
 pub use directory::{Devnet, Placement, Topology};
 pub use genesis::{
     ARCADE_CODE, DEFAULT_ALLOWANCE_US, DEFAULT_BALANCE, DEFAULT_CAPACITY, FULL_BALANCE_HOLDER,

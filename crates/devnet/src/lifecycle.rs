@@ -100,6 +100,7 @@ impl Devnet {
     ) -> anyhow::Result<StartedNodes> {
         let (_lock, mut state) = self.lock_control_state(names)?;
         state.owner = owner.or(state.owner.filter(ProcessId::is_alive));
+        self.install_start_snapshot(names)?;
         self.ensure_supervisor(&mut state)?;
         let mut children = Vec::new();
         for name in names {

@@ -6,6 +6,7 @@ use meterchain_types::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::RegionLayout;
+use crate::copy::CopiedBlock;
 
 /// A node listens on consecutive ports: API, relay and consensus. The third is a follower's admin
 /// address if there are gateways.
@@ -19,6 +20,8 @@ pub(crate) struct Manifest {
     pub nodes: Vec<NodeEntry>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub regions: Option<RegionLayout>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy_of: Option<CopiedBlock>,
 }
 
 /// What a node does.

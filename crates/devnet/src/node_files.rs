@@ -7,6 +7,7 @@ use meterchain_api::ApiConfig;
 use meterchain_crypto::derive_devnet_key;
 use meterchain_node::{
     DEVNET_NETWORK_KEY_NAME, NETWORK_KEY_FILE, NodeConfig, ProducerConfig, RelayConfig,
+    StorageConfig,
 };
 use meterchain_server::{GatewayConfig, GatewayNodeConfig, write_key_file};
 
@@ -15,6 +16,7 @@ use crate::{Devnet, NodeEntry, Role};
 
 pub(crate) const FAULT_CONTROLS_FILE: &str = "faults.json";
 pub(crate) const KEY_FILE: &str = "producer.key";
+const COPY_RETENTION_BYTES: u64 = 20 << 30;
 const FOLLOWER_SEED_COUNT: usize = 4;
 const FOLLOWERS_PER_GATEWAY: usize = 3;
 const MAX_WORKER_THREADS: usize = 16;
@@ -56,6 +58,12 @@ impl Devnet {
                 worker_threads,
                 fault_controls_file: Some(FAULT_CONTROLS_FILE.into()),
                 api: ApiConfig::for_devnet(),
+                // A node that keeps every block would search for those before a copy's first.
+                storage: StorageConfig {
+                    retention_bytes: (self.manifest.copy_of.is_some())
+                        .then_some(COPY_RETENTION_BYTES),
+                    ..StorageConfig::default()
+                },
                 ..NodeConfig::new(
                     node.name.clone(),
                     "../../genesis.json".into(),

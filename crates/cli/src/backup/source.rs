@@ -3,15 +3,13 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use bytes::Bytes;
 use meterchain_client::{NodeClient, NodeStatus};
 use meterchain_state::decode_records;
-use meterchain_storage::frame_file::{FrameFormat, FrameReader};
-use meterchain_storage::snapshot::Manifest;
+use meterchain_storage::snapshot::{Manifest, SnapshotFile};
 use meterchain_types::decode;
 
-use super::files::open_frames;
 use crate::options::NetworkOptions;
 
 /// A node of storage format 1 writes the whole snapshot before it returns the manifest.
@@ -38,25 +36,20 @@ pub struct SnapshotSource {
 }
 
 enum Location {
-    File(FrameReader),
+    File(Box<SnapshotFile>),
     /// A node, and the path below which it serves the snapshot.
     Node(NodeClient, &'static str),
 }
 
 impl SnapshotSource {
     pub fn open_file(path: &Path) -> anyhow::Result<Self> {
-        let frames = open_frames(path, FrameFormat::Snapshot)?;
-        let open = || {
-            let frame_count = frames.frame_count();
-            let source = Self::new(&frames.read_frame(0)?, Location::File(frames))?;
-            let (actual, expected) = (frame_count - 1, source.manifest.count_parts());
-            ensure!(
-                actual == expected,
-                "it has {actual} parts, expected {expected}"
-            );
-            Ok(source)
-        };
-        open().with_context(|| format!("invalid snapshot {}", path.display()))
+        let file =
+            SnapshotFile::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(Self {
+            manifest: file.manifest().clone(),
+            is_stale: false,
+            location: Location::File(Box::new(file)),
+        })
     }
 
     /// Has `node` take a snapshot at `min_height`, or as soon after it as it can.
@@ -107,7 +100,7 @@ impl SnapshotSource {
     /// Returns the unverified part at `index`.
     pub async fn read_part(&self, index: usize) -> anyhow::Result<Bytes> {
         Ok(match &self.location {
-            Location::File(frames) => frames.read_frame(index + 1)?,
+            Location::File(file) => file.read_part(index)?,
             Location::Node(node, path) => {
                 let path = format!("{path}/{}/parts/{index}", self.manifest.header().height);
                 for _ in 0..MAX_PART_RETRIES {

@@ -39,6 +39,10 @@ pub struct BackfillOptions {
 
 impl BackfillOptions {
     pub fn run(mut self, output: Output) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            self.creation.from_snapshot.is_none(),
+            "a generated history starts at genesis; use --from-snapshot with `meterchain devnet up`"
+        );
         // A node serves snapshots only once its own is older than any transaction can be.
         let idle_slot_count = if self.items > 0 {
             MAX_LIFETIME_SLOTS + 1

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use clap::value_parser;
 use meterchain_devnet::{
-    DEFAULT_ALLOWANCE_US, DEFAULT_CAPACITY, Devnet, GenesisSettings, Placement, Player, Players,
-    RegionLayout, Role, Topology,
+    CopySettings, DEFAULT_ALLOWANCE_US, DEFAULT_CAPACITY, Devnet, GenesisSettings, Placement,
+    Player, Players, RegionLayout, Role, Topology,
 };
 use meterchain_platform::{SystemClock, WallClock};
 use meterchain_types::{Name, PROTOCOL_VERSION, get_slot};
@@ -45,10 +45,13 @@ pub struct CreationOptions {
     /// Takes the accounts from the columns name,allowance_us,balance[,used_us] instead of generating them
     #[arg(long, value_name = "CSV")]
     pub accounts_file: Option<PathBuf>,
-    /// Caps blocks at this many arcade transactions per second; leaders adapt below it [default: 400000]
+    /// Starts a new chain with the accounts, code and rows in this file of `snapshot export`, and with devnet keys
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["accounts", "allowance_us", "accounts_file"])]
+    pub from_snapshot: Option<PathBuf>,
+    /// Caps blocks at this many arcade transactions per second; leaders adapt below it [default: 400000, or as in the snapshot]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
     pub capacity: Option<u64>,
-    /// The protocol version that the chain starts on [default: the newest]
+    /// The protocol version that the chain starts on [default: the newest, or the snapshot's]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=i64::from(PROTOCOL_VERSION)))]
     pub protocol_version: Option<u32>,
     /// The size of each node's worker pool [default: its share of the cores]
@@ -77,6 +80,16 @@ impl CreationOptions {
         let slot = self
             .genesis_slot
             .unwrap_or_else(|| get_slot(SystemClock.now_us()));
+        if let Some(snapshot_path) = self.from_snapshot.clone() {
+            let settings = CopySettings {
+                snapshot_path,
+                salt: slot,
+                protocol_version: self.protocol_version,
+                leader_order: self.leader_order.clone(),
+                capacity: self.capacity,
+            };
+            return Devnet::create_copy(directory, &topology, &settings);
+        }
         Devnet::create(
             directory,
             &topology,
@@ -111,6 +124,14 @@ impl CreationOptions {
                 requested.is_none_or(|requested| usize::from(requested) == count),
                 "{} already holds a devnet with {count} {role}s; omit --{role}s to resume it, or choose another --dir",
                 directory.display()
+            );
+        }
+        if let Some(path) = &self.from_snapshot {
+            ensure!(
+                devnet.is_copy_of(path)?,
+                "{} already holds a devnet that is not a copy of {}; omit --from-snapshot to resume it, or choose another --dir",
+                directory.display(),
+                path.display()
             );
         }
         tracing::info!(

@@ -51,7 +51,7 @@ impl RebuildOptions {
             Ok(())
         };
         let replay = replay_chain(
-            &network.client,
+            &network,
             genesis,
             StartingPoint::Genesis,
             height..=height + 1,

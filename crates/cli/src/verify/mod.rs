@@ -96,7 +96,8 @@ pub async fn verify_chain(
         "the nodes run chain {served_chain_id}, but {} describes chain {chain_id}",
         genesis_path.display()
     );
-    let min_height = match snapshot_path {
+    let start_path = network.get_start_snapshot_path();
+    let min_height = match snapshot_path.or(start_path.as_deref()) {
         Some(path) => (SnapshotSource::open_file(path)?.manifest.header().height).saturating_add(1),
         None => 0,
     };
@@ -118,7 +119,7 @@ pub async fn verify_chain(
 
     let replay =
         replay_chain(
-            &network.client,
+            network,
             genesis,
             snapshot_path.map_or(StartingPoint::Genesis, StartingPoint::SnapshotFile),
             from_height..=to_height,

@@ -20,6 +20,7 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 use crate::backup::{SnapshotSource, load_chain_state};
+use crate::options::Network;
 use crate::replay::{ScratchStore, create_chain, download_blocks};
 
 const MAX_SNAPSHOT_ATTEMPTS: usize = 3;
@@ -52,35 +53,39 @@ impl<F: Fn(&Chain, &ChainState, &Block) -> anyhow::Result<()> + Send + 'static> 
 
 /// The state from which a replay starts.
 pub enum StartingPoint<'a> {
+    /// Genesis, or the start snapshot of a devnet that is a copy.
     Genesis,
     SnapshotFile(&'a Path),
-    /// The latest usable snapshot in a node's archive, or else genesis.
+    /// The latest usable snapshot in a node's archive, or else [`Self::Genesis`].
     Nearest,
 }
 
 /// Replays from `start` to the first block at or after the end of
 /// `heights` that has its own certificate.
 pub async fn replay_chain(
-    client: &Client,
+    network: &Network,
     genesis: Genesis,
     start: StartingPoint<'_>,
     heights: RangeInclusive<u64>,
     inspect_block: impl BlockInspector,
 ) -> anyhow::Result<Replay> {
-    let scratch = ScratchStore::create()?;
+    let (client, scratch) = (&network.client, ScratchStore::create()?);
     let store = scratch.store.clone();
     let chain = create_chain(genesis.compute_chain_id())?;
-    let snapshot_state = match start {
+    let load_file = async |path: &Path| {
+        let state = load_chain_state(&genesis, &SnapshotSource::open_file(path)?, &store).await;
+        state.with_context(|| format!("invalid snapshot {}", path.display()))
+    };
+    let mut snapshot_state = match start {
         StartingPoint::Genesis => None,
-        StartingPoint::SnapshotFile(path) => {
-            let source = SnapshotSource::open_file(path)?;
-            let state = load_chain_state(&genesis, &source, &store).await;
-            Some(state.with_context(|| format!("invalid snapshot {}", path.display()))?)
-        }
+        StartingPoint::SnapshotFile(path) => Some(load_file(path).await?),
         StartingPoint::Nearest => {
             load_archived_state(client, &genesis, *heights.start(), &store).await
         }
     };
+    if let (None, Some(path)) = (&snapshot_state, network.get_start_snapshot_path()) {
+        snapshot_state = Some(load_file(&path).await?);
+    }
     let head = match snapshot_state {
         Some(state) => state,
         None => meterchain_node::store_genesis(&chain, &genesis, &store, |_| Ok(()))?,

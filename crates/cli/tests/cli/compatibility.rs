@@ -16,7 +16,7 @@ use crate::support::{TestDevnet, Workspace};
 
 const FORMAT_VERSIONS: [u32; 4] = [1, 2, 3, 4];
 
-fn extract_archive(format_version: u32) -> Workspace {
+pub fn extract_archive(format_version: u32) -> Workspace {
     let workspace = Workspace::new();
     let status = Command::new("tar")
         .arg("-xzf")

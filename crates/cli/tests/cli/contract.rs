@@ -102,6 +102,14 @@ fn new_project_is_tested_deployed_called_and_upgraded() {
         .run_command(&call("player1", 7))
         .expect_failure("number_out_of_range");
 
+    devnet.run_json("snapshot export --devnet net --output my-dice/live.snapshot");
+    devnet.write_file(
+        "my-dice/tests/snapshot.rs",
+        include_str!("../data/snapshot_test.rs"),
+    );
+    let tests = run_in_project("contract test").expect_success();
+    assert!(tests.stdout.contains("snapshot_has_the_live_chain ... ok"));
+
     let source = devnet.read_file("my-dice/src/lib.rs");
     devnet.write_file(
         "my-dice/src/lib.rs",

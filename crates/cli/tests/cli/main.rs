@@ -16,6 +16,7 @@ mod deferred_draws;
 mod delegation;
 mod demo;
 mod devnet;
+mod devnet_copy;
 mod epochs;
 mod export;
 mod export_consistency;

@@ -2,6 +2,7 @@
 //! one by one against a finality certificate. `docs/operations/backup.md` describes the format.
 
 mod export;
+mod file;
 mod history_parts;
 mod import;
 mod manifest;
@@ -13,6 +14,7 @@ use meterchain_types::{DecodeError, Hash, Incarnation, LocalFault};
 
 pub use self::{
     export::SnapshotExport,
+    file::SnapshotFile,
     import::{SnapshotImport, StagedSnapshot, import_state, resume_installation},
     manifest::{HistoryManifest, Manifest},
     verifier::SnapshotVerifier,

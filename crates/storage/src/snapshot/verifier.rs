@@ -76,7 +76,9 @@ impl SnapshotVerifier {
         let mut records = Bytes::new();
         match index.checked_sub(self.manifest.subtrees.len()) {
             None => records = self.manifest.verify_state_part(index, part)?,
-            Some(0) => self.verify_seeds(part)?,
+            Some(0) => {
+                (self.seeds_anchor, self.seeds) = decode_seeds(self.manifest.header(), part)?
+            }
             Some(history_index) => {
                 self.verify_ids(part, self.history.block_counts[history_index - 1].into())?
             }
@@ -91,21 +93,6 @@ impl SnapshotVerifier {
         if actual != expected {
             return Err(InvalidSnapshot::WrongPartCount { actual, expected });
         }
-        Ok(())
-    }
-
-    fn verify_seeds(&mut self, part: &[u8]) -> Result<(), InvalidSnapshot> {
-        let header = self.manifest.header();
-        let (anchor, seeds): (Hash, Vec<Hash>) = decode(part)?;
-        let seeds_hash = seeds.iter().fold(anchor, |hash, seed| {
-            BlockHeader::extend_seeds_hash(&hash, seed)
-        });
-        if seeds.len() as u64 != SEED_HISTORY_LENGTH.min(header.height + 1)
-            || seeds_hash != header.seeds_hash
-        {
-            return Err(InvalidSnapshot::WrongSeeds(header.height));
-        }
-        (self.seeds_anchor, self.seeds) = (anchor, seeds);
         Ok(())
     }
 
@@ -134,6 +121,23 @@ impl SnapshotVerifier {
         self.ancestor_ids.extend(id_lists);
         Ok(())
     }
+}
+
+/// Returns the seed history of `header` in the untrusted `part`, after the hash that it extends.
+pub(super) fn decode_seeds(
+    header: &BlockHeader,
+    part: &[u8],
+) -> Result<(Hash, Vec<Hash>), InvalidSnapshot> {
+    let (anchor, seeds): (Hash, Vec<Hash>) = decode(part)?;
+    let seeds_hash = seeds.iter().fold(anchor, |hash, seed| {
+        BlockHeader::extend_seeds_hash(&hash, seed)
+    });
+    if seeds.len() as u64 != SEED_HISTORY_LENGTH.min(header.height + 1)
+        || seeds_hash != header.seeds_hash
+    {
+        return Err(InvalidSnapshot::WrongSeeds(header.height));
+    }
+    Ok((anchor, seeds))
 }
 
 fn verify_ancestors(

@@ -7,8 +7,8 @@ use std::vec::Vec;
 use std::{env, fs, mem};
 
 use super::protocol::{
-    self, Deployment, Envelope, LeadingCall, RequestKind, Row, Script, Transaction, read_frame,
-    write_frame,
+    self, Deployment, Envelope, LeadingCall, LoadResult, RequestKind, Row, Script, Transaction,
+    read_frame, write_frame,
 };
 use super::{CallList, Receipt, ScheduledAttempt, SigningKey};
 use crate::key::encode_row_key;
@@ -19,7 +19,18 @@ const SLOT_DURATION_US: u64 = 500_000;
 const INITIAL_TIME_US: u64 = 1_893_456_000_000_000;
 const HARNESS_FAILURE: &str = "`meterchain contract harness` has exited; its error is on stderr";
 
-/// An empty chain on which the project's contract is deployed under its package name.
+#[allow(
+    clippy::disallowed_methods,
+    reason = "the test runner passes its settings in the environment"
+)]
+#[track_caller]
+fn read_variable(name: &str) -> String {
+    env::var(name).unwrap_or_else(|_| {
+        panic!("{name} is not set; run the tests with `meterchain contract test`")
+    })
+}
+
+/// A chain on which the project's contract is deployed under its package name.
 ///
 /// Every sender exists, without a limit on allowance or storage. Transactions are metered as on
 /// the slowest permitted producer. Inputs that are not scripted are deterministic too.
@@ -42,17 +53,41 @@ impl TestChain {
     /// # Panics
     /// If the test does not run under `meterchain contract test`.
     #[expect(clippy::new_without_default, reason = "it starts a process")]
-    #[allow(
-        clippy::disallowed_methods,
-        reason = "the test runner passes its settings in the environment"
-    )]
     #[track_caller]
     pub fn new() -> Self {
-        let read_variable = |name| {
-            env::var(name).unwrap_or_else(|_| {
-                panic!("{name} is not set; run the tests with `meterchain contract test`")
-            })
-        };
+        let mut chain = Self::start_harness();
+        chain.deploy_project();
+        chain
+    }
+
+    /// Starts the chain in the block after the file of `meterchain snapshot export` at `path`, with its
+    /// accounts, contracts, rows, scheduled calls and tickets. The project's contract is deployed on it
+    /// as an upgrade.
+    ///
+    /// # Panics
+    /// As [`new`](Self::new) does, or if the file is not a valid snapshot.
+    #[track_caller]
+    pub fn from_snapshot(path: impl AsRef<Path>) -> Self {
+        let (mut chain, path) = (Self::start_harness(), path.as_ref());
+        let request = String::from(path.to_str().expect("the snapshot's path is not UTF-8"));
+        match chain.send_request(RequestKind::LoadSnapshot, &request) {
+            LoadResult::Loaded(position) => {
+                (chain.height, chain.time_us) = (position.height, position.time_us)
+            }
+            LoadResult::Failed(error) => panic!("cannot read {}: {error}", path.display()),
+        }
+        chain.deploy_project();
+        chain
+    }
+
+    #[track_caller]
+    fn deploy_project(&mut self) {
+        let contract = self.contract;
+        self.deploy_module(contract.as_str(), read_variable(protocol::MODULE_VARIABLE));
+    }
+
+    #[track_caller]
+    fn start_harness() -> Self {
         let harness = Command::new(read_variable(protocol::BINARY_VARIABLE))
             .args(["contract", "harness"])
             .stdin(Stdio::piped())
@@ -76,7 +111,6 @@ impl TestChain {
             protocol::VERSION,
             "the binary and the SDK have different versions; replace sdk/ with the one from `meterchain contract new`"
         );
-        chain.deploy_module(&contract, read_variable(protocol::MODULE_VARIABLE));
         chain
     }
 

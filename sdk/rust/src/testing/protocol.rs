@@ -54,6 +54,21 @@ pub enum RequestKind {
     GetFailedCallIndex,
     /// [`Settlement`]; the response is the action and its [`Execution`], if there is a ticket.
     SettleTicket,
+    /// The file's path, a `String`; the response is a [`LoadResult`].
+    LoadSnapshot,
+}
+
+#[derive(Data)]
+pub struct Position {
+    pub height: u64,
+    pub time_us: u64,
+}
+
+#[derive(Data)]
+pub enum LoadResult {
+    /// The block after the snapshot's.
+    Loaded(Position),
+    Failed(String),
 }
 
 #[derive(Data)]

@@ -6,13 +6,14 @@ mod scripted_source;
 
 use std::io::{self, BufRead};
 
-use meterchain_sdk::testing::protocol::{RequestKind, VERSION, read_frame, write_frame};
+use meterchain_sdk::testing::protocol::{self, RequestKind, VERSION, read_frame, write_frame};
+use meterchain_state::State;
 
 use self::sandbox::Sandbox;
 
 pub fn serve_requests() -> anyhow::Result<()> {
     let (input, output) = (&mut io::stdin().lock(), &mut io::stdout().lock());
-    let mut sandbox = Sandbox::new()?;
+    let mut sandbox = Sandbox::from_state(State::empty())?;
     write_frame(output, &VERSION)?;
     while !input.fill_buf()?.is_empty() {
         match read_frame(input)? {
@@ -23,6 +24,17 @@ pub fn serve_requests() -> anyhow::Result<()> {
                     .err()
                     .map(|error| error.to_string()),
             ),
+            RequestKind::LoadSnapshot => {
+                let path: String = read_frame(input)?;
+                let response = match Sandbox::from_snapshot(path.as_ref()) {
+                    Ok((loaded, position)) => {
+                        sandbox = loaded;
+                        protocol::LoadResult::Loaded(position)
+                    }
+                    Err(error) => protocol::LoadResult::Failed(format!("{error:#}")),
+                };
+                write_frame(output, &response)
+            }
             RequestKind::GetRow => write_frame(output, &sandbox.get_row(read_frame(input)?)?),
             RequestKind::SetRow => write_frame(output, &sandbox.set_row(read_frame(input)?)?),
             RequestKind::CreateAccount => {

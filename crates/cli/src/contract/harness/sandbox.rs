@@ -1,6 +1,7 @@
 //! An in-memory state on which test transactions run through the node's own execution function.
 
 mod scheduled_calls;
+mod snapshot;
 mod tickets;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -25,6 +26,7 @@ use meterchain_vm::{Engine, validate_module};
 
 use super::envelope::apply_envelope;
 use super::scripted_source::ScriptedSource;
+use crate::replay::ScratchStore;
 
 /// Only sizes the block budget, which does not apply to single transactions.
 const CAPACITY_PER_SECOND: u64 = 6_000;
@@ -41,6 +43,8 @@ pub struct Sandbox {
     history: RecentHistory,
     history_height: u64,
     history_seed: u64,
+    /// The `history` and `history_height` of the start, which no `history_seed` changes.
+    initial_history: (RecentHistory, u64),
     transaction_count: u64,
     /// The tickets that are not settled, oldest first.
     tickets: VecDeque<Ticket>,
@@ -49,17 +53,19 @@ pub struct Sandbox {
     pub failed_call_index: Option<u8>,
     /// Of the next transaction that the test sends.
     pub envelope: protocol::Envelope,
+    /// Holds the state of a snapshot.
+    _scratch: Option<ScratchStore>,
 }
 
 impl Sandbox {
-    pub fn new() -> Result<Self> {
+    pub fn from_state(state: State) -> Result<Self> {
         // A commit requires only that the record exists.
         let keys_key = state_key::draw_keys(&compute_producers_hash(&[]));
         let writes = [(keys_key, Some(Bytes::from_static(&[0])))]
             .into_iter()
             .collect();
         Ok(Self {
-            state: State::empty().apply(writes, &WorkerPool::inline())?,
+            state: state.apply(writes, &WorkerPool::inline())?,
             epoch: EpochConfig {
                 version: Version,
                 epoch: 0,
@@ -73,6 +79,8 @@ impl Sandbox {
             history: RecentHistory::default(),
             history_height: 0,
             history_seed: 0,
+            initial_history: Default::default(),
+            _scratch: None,
             transaction_count: 0,
             tickets: VecDeque::new(),
             diagnostics: protocol::Diagnostics::default(),
@@ -88,8 +96,15 @@ impl Sandbox {
         let (contract, code_hash) = (contract.as_str().parse()?, Hash::of_bytes(&code));
         validate_module(meterchain_types::Rules::LATEST, &code)?;
         let abi = Abi::from_wasm(&code)?;
+        let mut new_indexes = abi.indexes().to_vec();
+        if let Some(previous_abi) = self.abis.get(&contract) {
+            new_indexes.retain(|index| !previous_abi.indexes().contains(index));
+        }
         self.pending_builds.retain(|(other, _)| *other != contract);
-        self.restart_builds(contract, abi.indexes())?;
+        self.restart_builds(contract, &new_indexes)?;
+        // The build of an index that is already complete ends at its first step.
+        let builds = abi.indexes().iter().map(|index| (contract, index.action));
+        self.pending_builds.extend(builds);
         if let Some(limits) = self.epoch.get_rules()?.engine.draw_limits
             && read_draw_limit(&self.state, &contract)?.is_none()
         {
@@ -279,8 +294,8 @@ impl Sandbox {
 
     fn extend_history(&mut self, seed: u64, height: u64) {
         if seed != self.history_seed {
-            (self.history, self.history_height, self.history_seed) =
-                (RecentHistory::default(), 0, seed);
+            (self.history, self.history_height) = self.initial_history.clone();
+            self.history_seed = seed;
         }
         while self.history_height < height {
             self.history

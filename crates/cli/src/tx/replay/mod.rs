@@ -66,7 +66,7 @@ impl ReplayOptions {
             Ok(())
         };
         let replay = replay_chain(
-            &network.client,
+            &network,
             genesis,
             (self.snapshot.as_deref()).map_or(StartingPoint::Nearest, StartingPoint::SnapshotFile),
             height..=height,
