@@ -4,13 +4,11 @@ use std::fs;
 use std::process::Child;
 
 use anyhow::{Context, bail, ensure};
-use meterchain_server::DataDirectory;
+use meterchain_server::{DataDirectory, load_config};
 use nix::fcntl::{FcntlArg, FdFlag, fcntl};
 use tracing::warn;
 
 use crate::control::ControlState;
-use crate::directory::get_node_directory;
-use crate::node_files::KEY_FILE;
 use crate::ports::{Reservation, reserve_ports};
 use crate::process::{ProcessId, kill_processes, spawn_detached};
 use crate::{Devnet, NodeEntry};
@@ -84,9 +82,8 @@ impl Devnet {
         if !node.role.has_producer_keys() {
             return Ok(());
         }
-        let key_file = get_node_directory(&self.directory, &node.name).join(KEY_FILE);
         DataDirectory::open(&node.data_directory, &self.chain_id())?
-            .create_chain(&key_file, &self.get_genesis_path())
+            .create_chain(&load_config(&self.get_config_path(&node.name))?)
     }
 
     fn list_names(&self) -> Vec<String> {

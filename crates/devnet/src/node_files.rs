@@ -15,7 +15,7 @@ use crate::directory::{get_node_directory, replace_file};
 use crate::{Devnet, NodeEntry, Role};
 
 pub(crate) const FAULT_CONTROLS_FILE: &str = "faults.json";
-pub(crate) const KEY_FILE: &str = "producer.key";
+const KEY_FILE: &str = "producer.key";
 const COPY_RETENTION_BYTES: u64 = 20 << 30;
 const FOLLOWER_SEED_COUNT: usize = 4;
 const FOLLOWERS_PER_GATEWAY: usize = 3;

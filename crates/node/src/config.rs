@@ -24,6 +24,9 @@ pub struct NodeConfig {
     pub genesis_file: PathBuf,
     /// The directory of blocks, state and journals. It is created if missing.
     pub data_directory: PathBuf,
+    /// An existing directory that outlasts `data_directory`, for the records of created chains and of
+    /// recoveries. The default is beside the key file and the genesis file, so set it if those are read-only.
+    pub record_directory: Option<PathBuf>,
     /// The address of the HTTP API.
     #[serde(default = "get_default_api_address")]
     pub api_address: SocketAddr,
@@ -58,7 +61,7 @@ pub struct NodeConfig {
 #[derive(Clone, Debug, Serialize, Deserialize, documented::DocumentedFields)]
 #[serde(deny_unknown_fields)]
 pub struct ProducerConfig {
-    /// The producer's 32-byte seed in hex, readable by its owner alone.
+    /// The producer's 32-byte seed in hex, readable only by its owner and its group.
     pub key_file: PathBuf,
     /// The address on which other producers connect.
     pub listen_address: SocketAddr,
@@ -130,6 +133,7 @@ impl NodeConfig {
             name,
             genesis_file,
             data_directory,
+            record_directory: None,
             relay,
             api_address: get_default_api_address(),
             worker_threads: None,

@@ -74,6 +74,7 @@ fn resolve_paths(mut config: NodeConfig, directory: &Path) -> NodeConfig {
     for file in [&mut config.genesis_file, &mut config.data_directory]
         .into_iter()
         .chain(key_file)
+        .chain(&mut config.record_directory)
         .chain(
             config
                 .archive

@@ -45,7 +45,7 @@ pub fn mask_keys(text: &str) -> String {
     })
 }
 
-/// Reads a 32-byte secret seed, refusing a file that other users can access.
+/// Reads a 32-byte secret seed, refusing a file that its group can write or that other users can access.
 pub fn read_key_file(path: &Path) -> anyhow::Result<[u8; 32]> {
     match read_key_list(path)?[..] {
         [seed] => Ok(seed),
@@ -65,8 +65,8 @@ pub(crate) fn read_key_list(path: &Path) -> anyhow::Result<Vec<[u8; 32]>> {
     })?;
     let mode = path.metadata()?.permissions().mode() & 0o777;
     ensure!(
-        mode & 0o077 == 0,
-        "key file {file_name} has mode {mode:o}, which other users can access; run `chmod 600` on it"
+        mode & 0o027 == 0,
+        "key file {file_name} has mode {mode:o}, but only its owner may write it and only its group may also read it; run `chmod 600` on it, or mount a secret with mode 0440"
     );
     let seeds: Result<Vec<_>, _> = text.split_whitespace().map(FromHex::from_hex).collect();
     (seeds.ok().filter(|seeds| !seeds.is_empty()))

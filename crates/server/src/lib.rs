@@ -2,6 +2,7 @@
 //! threads that keep its archive.
 
 mod archive;
+mod chain_lists;
 mod config_file;
 mod confirmation;
 mod copy_detection;
@@ -21,6 +22,7 @@ mod signals;
 mod voting_authorization;
 
 pub use archive::{ArchiveImport, import_from_archive};
+pub use chain_lists::StartedIncarnation;
 pub use config_file::{RoleConfig, load_config, load_role_config};
 pub use data_directory::DataDirectory;
 pub use fault_controls::{FaultControls, HardwareLimits};
@@ -32,4 +34,3 @@ pub use meterchain_gateway::GatewayConfig;
 pub use meterchain_network::SeedAnswer;
 pub use preflight::{check_config, check_key_is_private};
 pub use process::run_node;
-pub use voting_authorization::StartedIncarnation;

@@ -176,9 +176,9 @@ async fn serve_node(
         );
     }
     // A producer can join without `chain create`.
-    if let Some(producer) = &config.producer
+    if config.producer.is_some()
         && node.final_state().header.height > 0
-        && let Err(error) = directory.record_chain(&producer.key_file, &config.genesis_file)
+        && let Err(error) = directory.record_chain(&config)
     {
         warn!("{error:#}; add it yourself, so that `meterchain chain create` refuses this chain");
     }

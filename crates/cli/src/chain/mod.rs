@@ -26,7 +26,7 @@ pub enum ChainCommand {
     /// Run it once on each producer of the genesis. Never run it after a disk loss, and never from a
     /// startup script: a producer with an empty disk catches up from the others by itself. The files
     /// `KEY_FILE.chains` and `GENESIS_FILE.chains` record the chain, so that the command refuses to
-    /// create it again.
+    /// create it again. If the key is read-only, set `record_directory` in the configuration.
     Create {
         /// The stopped node's TOML configuration
         #[arg(long, value_name = "FILE")]
@@ -137,7 +137,7 @@ fn create_chain(config_path: &Path, output: Output) -> anyhow::Result<()> {
             && (node.seed_answers.iter()).all(|answer| answer.signed_lineage.is_none()),
         "the chain exists and has been resumed; start this node without the command, and it catches up"
     );
-    (node.directory).create_chain(&producer.key_file, &node.config.genesis_file)?;
+    (node.directory).create_chain(&node.config)?;
     let chain_id = node.anchor.chain_id;
     output.print_result(
         &json!({ "chain_id": chain_id, "final_height": 0, "epoch": 0, "abandoned_block_count": 0 }),

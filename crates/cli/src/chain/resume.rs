@@ -27,7 +27,7 @@ pub struct ResumeOptions {
     #[arg(long)]
     height: u64,
     /// The signed statement of this recovery. The first node creates it, and the others need a copy
-    /// [default: GENESIS_FILE.recovery, which a later recovery replaces]
+    /// [default: RECORD_DIRECTORY/recovery or GENESIS_FILE.recovery, which a later recovery replaces]
     #[arg(long, value_name = "FILE")]
     recovery: Option<PathBuf>,
     /// The number of the new incarnation. It must exceed that of every earlier recovery [default: one
@@ -62,7 +62,10 @@ impl ResumeOptions {
         let archived = history.list_archived_lineages(&node.anchor).context(
             "cannot read the archive's recoveries; if the archive is lost, remove [archive] from the configuration",
         )?;
-        let default_path = config.genesis_file.with_added_extension("recovery");
+        let default_path = match &config.record_directory {
+            Some(directory) => directory.join("recovery"),
+            None => config.genesis_file.with_added_extension("recovery"),
+        };
         let path = self.recovery.as_ref().unwrap_or(&default_path);
         let (signed, is_new) = self.prepare_statement(&node, &archived, path)?;
         let recovery = *(signed.lineage().get_latest()).context("the lineage is empty")?;

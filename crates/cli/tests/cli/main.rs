@@ -28,6 +28,7 @@ mod interface;
 mod investigation;
 mod lost_disks;
 mod monitoring;
+mod mounted_secrets;
 mod operator_errors;
 mod owed_calls;
 mod protocol_upgrade;
