@@ -9,6 +9,7 @@ use nix::fcntl::{FcntlArg, FdFlag, fcntl};
 use tracing::warn;
 
 use crate::control::ControlState;
+use crate::directory::get_node_directory;
 use crate::ports::{Reservation, reserve_ports};
 use crate::process::{ProcessId, kill_processes, spawn_detached};
 use crate::{Devnet, NodeEntry};

@@ -10,7 +10,7 @@ use meterchain_types::{ErrorCode, Event, FuelCost, FuelSchedule, Hash, Name, Sch
 
 use crate::limits::*;
 use crate::session::Session;
-use crate::{Halt, ScanDirection, debug_log, to_fault, to_usize};
+use crate::{FuelScope, Halt, ScanDirection, debug_log, to_fault, to_usize};
 
 /// The result for something absent, and the cursor length that starts a scan.
 const ABSENT: i32 = -1;
@@ -91,6 +91,8 @@ impl<'a, 'session> Frame<'a, 'session> {
 
     /// Runs `action` and returns its return value.
     pub fn run_action(mut self, action: &str) -> Result<Vec<u8>, Halt> {
+        self.session
+            .enter_fuel_scope(self.contract, FuelScope::Entry);
         let engine = self.session.engine;
         let loaded = engine.load_contract(self.session, self.contract)?;
         let module = &loaded.contract.module;
@@ -101,17 +103,22 @@ impl<'a, 'session> Frame<'a, 'session> {
         Ok(self.return_value)
     }
 
-    /// Runs a function of the host interface; returns its result and the updated counter.
+    /// Runs the function `name` of the host interface; returns its result and the updated counter.
     #[inline]
     pub fn call_host<R>(
         &mut self,
+        name: &'static str,
         memory: GuestMemory<'_>,
         counter: i64,
         function: impl FnOnce(&mut Self, GuestMemory<'_>) -> Result<R, Halt>,
     ) -> Result<(R, i64), Halt> {
         self.session.set_counter(counter)?;
+        self.session
+            .enter_fuel_scope(self.contract, FuelScope::HostFunction(name));
         self.session.charge_fuel(self.session.prices.host_call)?;
         let result = function(self, memory)?;
+        self.session
+            .enter_fuel_scope(self.contract, FuelScope::Code);
         Ok((result, self.session.get_counter()?))
     }
 

@@ -93,6 +93,28 @@ pub enum ScanDirection {
     Previous,
 }
 
+/// The part of a contract that uses fuel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FuelScope {
+    /// The start of an action, and its instructions up to the first host function.
+    Entry,
+    /// The instructions after a host function.
+    Code,
+    /// The host function with this name, without a contract that it calls.
+    HostFunction(&'static str),
+}
+
+/// What a transaction has used of one resource.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ResourceCharge {
+    /// The name of the resource.
+    pub resource: &'static str,
+    /// Its units, or 0 if only its price is counted.
+    pub count: u64,
+    /// Its part of the resource charge.
+    pub charge_ns: u64,
+}
+
 /// Why execution stops before the action returns.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Halt {
@@ -233,4 +255,17 @@ pub trait Host {
 
     /// Drops the writes of that call.
     fn revert_deferred_call(&mut self);
+
+    /// Returns whether the engine calls [`Self::enter_fuel_scope`]. Nothing else depends on it.
+    fn is_profiled(&self) -> bool {
+        false
+    }
+
+    /// Reports that what the transaction uses after `fuel` belongs to `scope` of `contract`.
+    fn enter_fuel_scope(&mut self, _contract: &Name, _scope: FuelScope, _fuel: u64) {}
+
+    /// Returns the resources so far, always in the same order. Only a profiler calls it.
+    fn list_resource_charges(&self) -> Vec<ResourceCharge> {
+        Vec::new()
+    }
 }

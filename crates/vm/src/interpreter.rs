@@ -220,12 +220,13 @@ fn get_memory(caller: &Context<'_>) -> Result<Memory, Error> {
 }
 
 fn call_host<R>(
+    name: &'static str,
     mut caller: Context<'_>,
     counter: i64,
     function: impl FnOnce(&mut Frame<'_, '_>, GuestMemory<'_>) -> Result<R, Halt>,
 ) -> Result<(R, i64), Error> {
     let (bytes, data) = get_memory(&caller)?.data_and_store_mut(&mut caller);
-    data.access_frame(|frame| frame.call_host(GuestMemory(bytes), counter, function))
+    data.access_frame(|frame| frame.call_host(name, GuestMemory(bytes), counter, function))
         .map_err(Error::host)
 }
 
@@ -267,7 +268,7 @@ macro_rules! define_create_import {
                 $(stringify!($name) => Func::wrap(
                     store,
                     |caller: Context<'_>, $($parameter: $type,)* counter: i64| {
-                        call_host(caller, counter, |frame, memory| frame.$name(memory, $($parameter),*))
+                        call_host(stringify!($name), caller, counter, |frame, memory| frame.$name(memory, $($parameter),*))
                             .map(flatten_results!($($result)?))
                     },
                 ),)*

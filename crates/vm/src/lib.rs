@@ -49,7 +49,7 @@ pub use compiler_process::CompilerProcess;
 pub use contract::ModuleSize;
 pub use debug_log::LogEntry;
 pub use engine::{Compilation, DEFAULT_CACHE_BYTES, Engine};
-pub use host::{Call, Execution, Halt, Host, RowValue, ScanDirection};
+pub use host::{Call, Execution, FuelScope, Halt, Host, ResourceCharge, RowValue, ScanDirection};
 pub use validate::{ModuleSummary, ValidationError, validate_module};
 
 /// Converts a failure of wasmtime, wasmi or the operating system into a local fault.

@@ -11,7 +11,7 @@ use crate::deferred_call::{ModuleBudget, QueuedCall};
 use crate::fuel::CHECKPOINT_INTERVAL;
 use crate::limits::{MAX_INPUTS, MAX_TOTAL_EVENT_BYTES, WARM_CONTRACT_COUNT};
 use crate::path_budget::PathBudget;
-use crate::{Call, Engine, Execution, Halt, Host, LogEntry, to_fault, to_usize};
+use crate::{Call, Engine, Execution, FuelScope, Halt, Host, LogEntry, to_fault, to_usize};
 
 pub(crate) struct Session<'a> {
     pub engine: &'a Engine,
@@ -46,6 +46,7 @@ pub(crate) struct Session<'a> {
     /// Whether those outnumber the pages that it can still add.
     pub has_used_half_of_memory: bool,
     is_meter_paused: bool,
+    is_profiled: bool,
     pub deferred_calls: Vec<QueuedCall>,
     pub call_receipts: Vec<CallReceipt>,
     pub failed_calls: Vec<FailedCall>,
@@ -68,6 +69,7 @@ pub(crate) struct Session<'a> {
 impl<'a> Session<'a> {
     pub fn new(engine: &'a Engine, host: &'a mut dyn Host, call: Call<'a>) -> Self {
         Self {
+            is_profiled: host.is_profiled(),
             engine,
             host,
             call,
@@ -105,6 +107,14 @@ impl<'a> Session<'a> {
 
     pub fn get_fuel(&self) -> u64 {
         self.fuel
+    }
+
+    /// Tells a profiling host what uses the following fuel. Fuel above the limit is never charged.
+    #[inline]
+    pub fn enter_fuel_scope(&mut self, contract: &Name, scope: FuelScope) {
+        if self.is_profiled {
+            (self.host).enter_fuel_scope(contract, scope, self.fuel.min(self.fuel_limit));
+        }
     }
 
     /// Adds `fuel` and runs an interval checkpoint if one is due.

@@ -10,7 +10,7 @@ use meterchain_types::{
     ErrorCode, Hash, LocalFault, Name, ScheduledCallId, Ticket, TransactionId, get_encoded_length,
     state_key,
 };
-use meterchain_vm::{CodeUse, Halt, Host, ModuleSize, RowValue, ScanDirection};
+use meterchain_vm::{CodeUse, Halt, Host, ModuleSize, ResourceCharge, RowValue, ScanDirection};
 
 use super::Environment;
 use super::meter::Meter;
@@ -367,5 +367,9 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
             &mut self.saved_storage_deltas,
         );
         self.state.revert_to_savepoint();
+    }
+
+    fn list_resource_charges(&self) -> Vec<ResourceCharge> {
+        self.meter.list_resource_charges()
     }
 }

@@ -6,8 +6,9 @@ use meterchain_metering::{
 };
 use meterchain_platform::{NodeEvent, emit_event};
 use meterchain_types::{ErrorCode, Receipt, Rules, get_encoded_length};
-use meterchain_vm::{Execution, ModuleSize};
+use meterchain_vm::{Execution, ModuleSize, ResourceCharge};
 
+use super::Environment;
 use super::resources::ResourceCounter;
 use super::stop_guard::StopGuard;
 
@@ -129,6 +130,10 @@ impl<S: InputSource> Meter<S> {
             self.resources = previous;
         }
         result
+    }
+
+    pub fn list_resource_charges(&self) -> Vec<ResourceCharge> {
+        (self.resources.as_ref()).map_or_else(Vec::new, ResourceCounter::list_charges)
     }
 
     fn get_cold_key_count(&self) -> u32 {
@@ -296,7 +301,7 @@ impl<S: InputSource> Meter<S> {
         mut self,
         execution: Execution,
         failed_call_index: Option<u8>,
-        rules: &Rules,
+        &Environment { rules, runner, .. }: &Environment<'_>,
     ) -> Result<Receipt, S::Error> {
         self.charge_extension(&execution);
         let mut receipt = Receipt {
@@ -351,6 +356,7 @@ impl<S: InputSource> Meter<S> {
             // The limits on a call keep the charge far below 2^32.
             receipt.resource_us = resources.compute_charge_us().try_into().unwrap_or(u32::MAX);
             receipt.cold_key_count = resources.cold_key_count;
+            runner.record_final_charges(&|| resources.list_charges());
         }
         receipt.inputs = self.source.into_inputs()?;
         Ok(receipt)

@@ -29,7 +29,7 @@ use meterchain_types::{
     Account, EpochConfig, ErrorCode, LocalFault, Name, Outcome, PasskeyPrice, Receipt,
     ResourceCost, Rules, ScheduledCallId, SignedTransaction, Transaction,
 };
-use meterchain_vm::{Call, CodeUse, Engine, Execution, Halt, Host, LogEntry};
+use meterchain_vm::{Call, CodeUse, Engine, Execution, Halt, Host, LogEntry, ResourceCharge};
 use parking_lot::Mutex;
 
 pub(crate) use self::allowance::{
@@ -53,6 +53,9 @@ use crate::transaction_state::TransactionState;
 pub trait ContractRunner: Sync {
     /// See [`Engine::call`].
     fn run_call(&self, host: &mut dyn Host, call: Call<'_>) -> Result<Execution, LocalFault>;
+
+    /// Offers a profiler what [`Host::list_resource_charges`] gives once the receipt is complete.
+    fn record_final_charges(&self, _list_charges: &dyn Fn() -> Vec<ResourceCharge>) {}
 }
 
 impl ContractRunner for Engine {
@@ -73,6 +76,10 @@ impl ContractRunner for LoggingRunner<'_> {
         let mut execution = self.runner.run_call(host, call)?;
         self.logs.lock().append(&mut execution.logs);
         Ok(execution)
+    }
+
+    fn record_final_charges(&self, list_charges: &dyn Fn() -> Vec<ResourceCharge>) {
+        self.runner.record_final_charges(list_charges);
     }
 }
 
@@ -429,7 +436,7 @@ fn run_action<S: InputSource>(
     let draw = describe_draw(&execution, host.meter.renewed_fuel);
     let receipt = host
         .meter
-        .into_receipt(execution, failed_call_index, environment.rules)
+        .into_receipt(execution, failed_call_index, environment)
         .map_err(ExecutionError::Input)?;
     let required_cost = compute_required_cost(environment.rules, transaction, &receipt, draw);
     Ok((receipt, reserved_fuel, required_cost))

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meterchain_metering::FuelBand;
 use meterchain_types::{
-    Hash, LocalFault, Name, ResourceCost, ResourceRules, Rules, SignedTransaction,
+    Hash, LocalFault, Name, ResourceCost, ResourceRules, Rules, SignedTransaction, TieredPrice,
 };
-use meterchain_vm::ModuleSize;
+use meterchain_vm::{ModuleSize, ResourceCharge};
 use smallvec::SmallVec;
 
 use crate::block_state::BlockState;
@@ -177,6 +177,14 @@ fn to_u64(count: usize) -> u64 {
     count.try_into().unwrap_or(u64::MAX)
 }
 
+fn create_charge(resource: &'static str, count: u64, charge_ns: u64) -> ResourceCharge {
+    ResourceCharge {
+        resource,
+        count,
+        charge_ns,
+    }
+}
+
 impl ResourceCounter {
     /// Returns what `transaction` uses before it runs, which admission can check, if `rules`
     /// price resources.
@@ -253,22 +261,54 @@ impl ResourceCounter {
         self.compile_us = self.compile_us.max(charge_us.unwrap_or(0));
     }
 
-    pub fn compute_charge_us(&self) -> u64 {
+    /// Returns the resources whose price is in nanoseconds.
+    #[inline]
+    fn list_fine_charges(&self) -> [ResourceCharge; 6] {
         let rules = self.rules;
-        let charges_ns = [
-            rules.bytes.compute_ns(self.byte_count),
-            rules.cold_keys.compute_ns(self.cold_key_count.into()),
-            rules.written_bytes.compute_ns(self.written_byte_count),
-            rules.leaf_changes.compute_ns(self.leaf_change_count),
-            self.compute_module_ns(),
-        ];
-        (charges_ns
-            .into_iter()
-            .fold(self.path_ns, u64::saturating_add))
-        .div_ceil(1_000)
-        .saturating_add(self.compile_us)
-        .saturating_add(self.passkey_us)
-        .saturating_add(self.growth_us)
+        let apply_price = |resource, price: &TieredPrice, count| {
+            create_charge(resource, count, price.compute_ns(count))
+        };
+        [
+            apply_price("bytes", &rules.bytes, self.byte_count),
+            apply_price("cold_keys", &rules.cold_keys, self.cold_key_count.into()),
+            apply_price(
+                "written_bytes",
+                &rules.written_bytes,
+                self.written_byte_count,
+            ),
+            apply_price("leaf_changes", &rules.leaf_changes, self.leaf_change_count),
+            create_charge(
+                "module_bytes",
+                self.module_byte_count,
+                self.compute_module_ns(),
+            ),
+            create_charge("deep_paths", 0, self.path_ns),
+        ]
+    }
+
+    /// Returns the names and charges of the resources whose price is in whole microseconds.
+    #[inline]
+    fn list_coarse_charges(&self) -> [(&'static str, u64); 3] {
+        [
+            ("compilation", self.compile_us),
+            ("passkeys", self.passkey_us),
+            ("prepaid_fuel", self.growth_us),
+        ]
+    }
+
+    /// Returns the parts of [`Self::compute_charge_us`], which rounds their sum up.
+    pub fn list_charges(&self) -> Vec<ResourceCharge> {
+        let coarse_charges = (self.list_coarse_charges()).map(|(resource, charge_us)| {
+            create_charge(resource, 0, charge_us.saturating_mul(1_000))
+        });
+        [&self.list_fine_charges()[..], &coarse_charges].concat()
+    }
+
+    pub fn compute_charge_us(&self) -> u64 {
+        let charges_ns = self.list_fine_charges().map(|charge| charge.charge_ns);
+        let fine_us = (charges_ns.into_iter().fold(0, u64::saturating_add)).div_ceil(1_000);
+        let charges_us = self.list_coarse_charges().map(|(_, charge_us)| charge_us);
+        charges_us.into_iter().fold(fine_us, u64::saturating_add)
     }
 
     pub fn compute_reservation_us(&self, band: FuelBand, total_fuel: u64) -> u64 {

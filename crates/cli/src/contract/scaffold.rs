@@ -40,6 +40,7 @@ const SDK_FILES: &[(&str, &str)] = embed_files!("sdk/rust":
     "src/schedule.rs",
     "src/store.rs",
     "src/table.rs",
+    "src/testing/bill.rs",
     "src/testing/calls.rs",
     "src/testing/chain.rs",
     "src/testing/mod.rs",

@@ -134,6 +134,11 @@ fn new_project_is_tested_deployed_called_and_upgraded() {
         [&replay["receipt"], &replay["writes"][1]["after"]],
         [receipt, &row["value"]]
     );
+    let items = replay["bill"].as_array().unwrap();
+    let fuel = items.iter().map(|item| item["fuel"].as_u64().unwrap());
+    assert_eq!(receipt["fuel"], fuel.sum::<u64>());
+    let players = items.iter().find(|item| item["name"] == "players").unwrap();
+    assert_eq!(players["resources"]["cold_keys"]["count"], 1);
 }
 
 #[test]

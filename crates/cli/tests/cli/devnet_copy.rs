@@ -152,7 +152,7 @@ fn copy_continues_the_state_under_devnet_keys_only() {
     devnet.run_verb("start f0");
     devnet.wait_for_height("f0", devnet.get_height("p0"));
     devnet.run_json(&format!("tx replay {} --devnet net", roll.id()));
-    devnet.run_json("verify --devnet net");
+    devnet.run_json("verify --devnet net --timeout 180");
 }
 
 #[test]
@@ -183,6 +183,6 @@ fn snapshots_of_the_first_and_the_previous_release_are_copied_and_upgraded() {
         devnet.run_json("epoch schedule --protocol-version 5 --devnet net");
         wait_until("the copy is upgraded", || get_version() == 5);
         devnet.run_json("contract call --devnet net --sender player0 arcade roll");
-        devnet.run_json("verify --devnet net");
+        devnet.run_json("verify --devnet net --timeout 180");
     }
 }

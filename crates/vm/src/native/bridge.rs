@@ -94,12 +94,18 @@ fn access_frame<R>(
 
 #[inline]
 fn call_host<R>(
+    name: &'static str,
     caller: Caller<'_, StoreData>,
     counter: i64,
     function: impl FnOnce(&mut Frame<'_, '_>, GuestMemory<'_>) -> Result<R, Halt>,
 ) -> wasmtime::Result<(R, i64)> {
     access_frame(caller, |caller, call, frame| {
-        frame.call_host(GuestMemory(call.memory.data_mut(caller)), counter, function)
+        frame.call_host(
+            name,
+            GuestMemory(call.memory.data_mut(caller)),
+            counter,
+            function,
+        )
     })
 }
 
@@ -139,7 +145,7 @@ macro_rules! define_create_linker {
                 HOST_MODULE,
                 stringify!($name),
                 |caller: Caller<'_, StoreData>, $($parameter: $type,)* counter: i64| {
-                    call_host(caller, counter, |frame, memory| frame.$name(memory, $($parameter),*))
+                    call_host(stringify!($name), caller, counter, |frame, memory| frame.$name(memory, $($parameter),*))
                         .map(flatten_results!($($result)?))
                 },
             )?;)*

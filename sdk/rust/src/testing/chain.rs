@@ -229,7 +229,8 @@ impl TestChain {
         failed_call_index: Option<u8>,
     ) -> Receipt<R> {
         let diagnostics = self.send_request(RequestKind::GetDiagnostics, &());
-        let receipt = Receipt::from_execution(execution, diagnostics, failed_call_index);
+        let bill = self.send_request(RequestKind::GetBill, &());
+        let receipt = Receipt::from_execution(execution, diagnostics, bill, failed_call_index);
         for message in &receipt.logs {
             std::println!("{action}: {message}");
         }

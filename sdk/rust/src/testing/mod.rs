@@ -3,6 +3,7 @@
 //!
 //! The engine runs in a `meterchain` child process, so a test needs no other dependency.
 
+mod bill;
 mod calls;
 mod chain;
 #[doc(hidden)]
@@ -10,6 +11,7 @@ pub mod protocol;
 mod receipt;
 mod scheduled_call;
 
+pub use bill::{Bill, BillItem, BillPart, ResourceUse};
 pub use calls::{CallList, SigningKey};
 pub use chain::TestChain;
 pub use receipt::{EmittedEvent, FailedCall, Outcome, Receipt, STACK_OVERFLOW_HINT};

@@ -13,7 +13,7 @@ use std::string::String;
 use std::vec;
 use std::vec::Vec;
 
-use super::{EmittedEvent, FailedCall, Outcome, SigningKey};
+use super::{Bill, EmittedEvent, FailedCall, Outcome, SigningKey};
 use crate::{Data, Name};
 
 /// Changes whenever an existing message does.
@@ -56,6 +56,8 @@ pub enum RequestKind {
     SettleTicket,
     /// The file's path, a `String`; the response is a [`LoadResult`].
     LoadSnapshot,
+    /// `()`; the response is the [`Bill`] of the latest transaction.
+    GetBill,
 }
 
 #[derive(Data)]
@@ -111,6 +113,7 @@ pub struct ScheduledExecution {
     pub height: u64,
     pub execution: Execution,
     pub diagnostics: Diagnostics,
+    pub bill: Bill,
 }
 
 #[derive(Data)]

@@ -3,6 +3,7 @@
 use std::string::String;
 use std::vec::Vec;
 
+use super::Bill;
 use super::protocol::{Diagnostics, Execution};
 use crate::{ContractError, Data, Event, Name};
 
@@ -58,6 +59,8 @@ pub struct Receipt<R> {
     pub failed_call_index: Option<u8>,
     /// The fuel used, which is the same on a real chain.
     pub fuel: u64,
+    /// The fuel and the resource charge by contract, table and resource.
+    pub bill: Bill,
     /// The return value, if the transaction executed.
     pub return_value: Option<R>,
     /// The events of all contracts.
@@ -75,6 +78,7 @@ impl<R: Data> Receipt<R> {
     pub(super) fn from_execution(
         execution: Execution,
         diagnostics: Diagnostics,
+        bill: Bill,
         failed_call_index: Option<u8>,
     ) -> Self {
         let Execution {
@@ -101,6 +105,7 @@ impl<R: Data> Receipt<R> {
             abort_name,
             failed_call_index,
             fuel,
+            bill,
             return_value,
             events,
             warnings,

@@ -22,7 +22,12 @@ pub struct ScheduledAttempt {
 impl ScheduledAttempt {
     pub(super) fn from_execution(mut scheduled: ScheduledExecution) -> Self {
         scheduled.execution.return_value.clear();
-        let receipt = Receipt::from_execution(scheduled.execution, scheduled.diagnostics, None);
+        let receipt = Receipt::from_execution(
+            scheduled.execution,
+            scheduled.diagnostics,
+            scheduled.bill,
+            None,
+        );
         for message in &receipt.logs {
             std::println!("{}: {message}", scheduled.id.action);
         }

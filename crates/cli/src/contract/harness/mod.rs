@@ -65,6 +65,10 @@ pub fn serve_requests() -> anyhow::Result<()> {
                 read_frame::<()>(input)?;
                 write_frame(output, &sandbox.diagnostics)
             }
+            RequestKind::GetBill => {
+                read_frame::<()>(input)?;
+                write_frame(output, &sandbox.bill)
+            }
             RequestKind::Execute => {
                 write_frame(output, &sandbox.run_transaction(read_frame(input)?)?)
             }

@@ -12,21 +12,22 @@ use meterchain_abi::{Abi, Index};
 use meterchain_chain::RecentHistory;
 use meterchain_chain::execution::{Environment, TransactionOutput, execute_transaction};
 use meterchain_chain::records::{
-    ROW_OVERHEAD_BYTES, read_contract, read_draw_limit, read_storage_usage,
+    ROW_OVERHEAD_BYTES, read_contract, read_draw_limit, read_sender, read_storage_usage,
 };
 use meterchain_platform::WorkerPool;
 use meterchain_sdk::testing::{self, EmittedEvent, protocol};
 use meterchain_state::{State, StateReader};
 use meterchain_types::{
     Account, ContractRecord, ContractVersion, EpochConfig, ErrorCode, Hash, Name, Outcome,
-    PROTOCOL_VERSION, Parameters, Refusal, Ticket, Transaction, UsageWindow, Version,
-    compute_producers_hash, encode, get_slot, state_key,
+    PROTOCOL_VERSION, Parameters, Refusal, SignedTransaction, Ticket, Transaction, UsageWindow,
+    Version, compute_producers_hash, encode, get_slot, state_key,
 };
-use meterchain_vm::{Engine, validate_module};
+use meterchain_vm::validate_module;
 
 use super::envelope::apply_envelope;
 use super::scripted_source::ScriptedSource;
 use crate::replay::ScratchStore;
+use crate::tx::Tracer;
 
 /// Only sizes the block budget, which does not apply to single transactions.
 const CAPACITY_PER_SECOND: u64 = 6_000;
@@ -50,6 +51,7 @@ pub struct Sandbox {
     tickets: VecDeque<Ticket>,
     /// Of the latest transaction.
     pub diagnostics: protocol::Diagnostics,
+    pub bill: testing::Bill,
     pub failed_call_index: Option<u8>,
     /// Of the next transaction that the test sends.
     pub envelope: protocol::Envelope,
@@ -84,6 +86,7 @@ impl Sandbox {
             transaction_count: 0,
             tickets: VecDeque::new(),
             diagnostics: protocol::Diagnostics::default(),
+            bill: testing::Bill::default(),
             failed_call_index: None,
             envelope: protocol::Envelope::default(),
         })
@@ -251,31 +254,40 @@ impl Sandbox {
         };
         let seed = derive_block_seed(request.seed, request.height);
         let source = ScriptedSource::new(&transaction, request.script, request.time_us, seed);
-        let environment = Environment {
-            rules: self.epoch.get_rules()?,
-            runner: &Engine::shared(),
-            epoch: &self.epoch,
-            history: &self.history,
-            height: request.height,
-            slot,
-        };
-        let mut output = execute_transaction(
-            &environment,
-            &self.state,
-            &transaction,
-            create_unlimited_account(),
-            source,
-        )?;
-        self.state = self
-            .state
-            .apply(std::mem::take(&mut output.writes), &WorkerPool::inline())?;
-        self.diagnostics = self.collect_diagnostics(&output);
+        let output = self.execute_in_block(&transaction, source, request.height, slot)?;
         self.failed_call_index = output.receipt.failed_call_index;
         Ok(self.describe_execution(output))
     }
 
+    /// Applies the writes of `transaction`, and keeps its diagnostics and its bill.
+    fn execute_in_block(
+        &mut self,
+        transaction: &SignedTransaction,
+        source: ScriptedSource<'_>,
+        height: u64,
+        slot: u64,
+    ) -> Result<TransactionOutput> {
+        let tracer = Tracer::default();
+        let environment = Environment {
+            rules: self.epoch.get_rules()?,
+            runner: &tracer,
+            epoch: &self.epoch,
+            history: &self.history,
+            height,
+            slot,
+        };
+        let sender = read_sender(&self.state, transaction)?.unwrap_or_default();
+        let mut output =
+            execute_transaction(&environment, &self.state, transaction, sender, source)?;
+        let writes = std::mem::take(&mut output.writes);
+        self.state = self.state.apply(writes, &WorkerPool::inline())?;
+        self.diagnostics = self.collect_diagnostics(&output);
+        (_, self.bill) = tracer.finish(&output.receipt);
+        Ok(output)
+    }
+
     fn describe_refusal(&mut self, refusal: &Refusal) -> protocol::Execution {
-        (self.diagnostics, self.failed_call_index) = Default::default();
+        (self.diagnostics, self.bill, self.failed_call_index) = Default::default();
         self.diagnostics.logs.push(refusal.to_string());
         protocol::Execution {
             outcome: testing::Outcome::Rejected,

@@ -1,5 +1,6 @@
 //! `meterchain tx replay`: reruns one final transaction under a tracer.
 
+mod profile;
 mod report;
 mod state_format;
 mod tracer;
@@ -19,7 +20,8 @@ use serde_json::Value;
 
 use self::report::{LogMessage, Report, StateWrite, Trace, TracedCall};
 use self::state_format::EntryFormatter;
-use self::tracer::{HostCall, Tracer};
+use self::tracer::HostCall;
+pub use self::tracer::Tracer;
 use crate::options::NetworkOptions;
 use crate::output::Output;
 use crate::runtime::run_until_interrupted;
@@ -129,7 +131,8 @@ fn trace_entry(chain: &Chain, parent: &ChainState, block: &Block, index: usize) 
             }
         }
     };
-    let host_calls = tracer.into_calls().into_iter().map(describe_call).collect();
+    let (host_calls, bill) = tracer.finish(&output.receipt);
+    let host_calls = host_calls.into_iter().map(describe_call).collect();
     let mut writes = Vec::new();
     for (state_key, value) in &output.writes {
         let (_, before) = formatter.format_entry(state_key, state.get(state_key)?.as_deref());
@@ -144,6 +147,7 @@ fn trace_entry(chain: &Chain, parent: &ChainState, block: &Block, index: usize) 
     Ok(Trace {
         floor_us: band.compute_floor_us(receipt.fuel),
         ceiling_us: band.compute_ceiling_us(receipt.fuel),
+        bill,
         host_calls,
         logs: logs.collect(),
         writes,

@@ -2,9 +2,10 @@
 
 use std::fmt;
 
+use meterchain_sdk::testing::{Bill, BillPart};
 use meterchain_types::Name;
-use serde::Serialize;
-use serde_json::Value;
+use serde::{Serialize, Serializer};
+use serde_json::{Value, json};
 
 use crate::receipt::{describe_error, describe_receipt, iter_calls, list_call_names};
 
@@ -21,6 +22,8 @@ pub struct Trace {
     /// The lowest and the highest value of the meter that the fuel permits.
     pub floor_us: u64,
     pub ceiling_us: u64,
+    #[serde(serialize_with = "serialize_bill")]
+    pub bill: Bill,
     pub host_calls: Vec<TracedCall>,
     pub logs: Vec<LogMessage>,
     pub writes: Vec<StateWrite>,
@@ -44,6 +47,24 @@ pub struct StateWrite {
     pub key: String,
     pub before: Value,
     pub after: Value,
+}
+
+fn serialize_bill<S: Serializer>(bill: &Bill, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(bill.items.iter().map(|item| {
+        let (part, name) = match &item.part {
+            BillPart::Transaction => ("transaction", None),
+            BillPart::Code => ("code", None),
+            BillPart::Table(name) => ("table", Some(name)),
+            BillPart::HostFunction(name) => ("host_function", Some(name)),
+        };
+        let resources = item.resources.iter().map(|usage| {
+            (&usage.resource, json!({ "count": usage.count, "charge_ns": usage.charge_ns }))
+        });
+        json!({
+            "contract": item.contract.as_str(), "part": part, "name": name, "call_count": item.call_count,
+            "fuel": item.fuel, "resources": Value::from_iter(resources),
+        })
+    }))
 }
 
 impl Report {
@@ -89,11 +110,7 @@ impl fmt::Display for Report {
         if let Some(error) = describe_error(receipt) {
             writeln!(formatter, "error {error}")?;
         }
-        writeln!(
-            formatter,
-            "\nThe replay reproduces this receipt.\n{}",
-            self.explain_bill()
-        )?;
+        writeln!(formatter, "\nThe replay reproduces this receipt.")?;
         writeln!(formatter, "\nHost calls ({})", trace.host_calls.len())?;
         for call in &trace.host_calls {
             writeln!(formatter, "  {:<14} {}", call.function, call.detail)?;
@@ -109,7 +126,14 @@ impl fmt::Display for Report {
         trace
             .writes
             .iter()
-            .try_for_each(|write| write!(formatter, "\n  {write}"))
+            .try_for_each(|write| write!(formatter, "\n  {write}"))?;
+        let table = trace.bill.to_string();
+        write!(
+            formatter,
+            "\n\n{}\n\n{}",
+            self.explain_bill(),
+            table.trim_end()
+        )
     }
 }
 
@@ -137,8 +161,6 @@ impl fmt::Display for StateWrite {
 
 #[cfg(test)]
 mod tests {
-    use serde_json::json;
-
     use super::*;
 
     #[test]
@@ -148,6 +170,7 @@ mod tests {
             let trace = Trace {
                 floor_us: 2,
                 ceiling_us: 40,
+                bill: Bill::default(),
                 host_calls: Vec::new(),
                 logs: Vec::new(),
                 writes: Vec::new(),

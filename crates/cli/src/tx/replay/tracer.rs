@@ -1,11 +1,17 @@
-//! Records the host calls of one transaction.
+//! Records the host calls and the costs of one transaction.
 
 use std::sync::Mutex;
 
 use bytes::Bytes;
 use meterchain_chain::execution::ContractRunner;
-use meterchain_types::{Hash, LocalFault, Name, ScheduledCallId, Ticket, TransactionId};
-use meterchain_vm::{Call, Engine, Execution, Halt, Host, ModuleSize, RowValue, ScanDirection};
+use meterchain_sdk::testing::Bill;
+use meterchain_types::{Hash, LocalFault, Name, Receipt, ScheduledCallId, Ticket, TransactionId};
+use meterchain_vm::{
+    Call, CodeUse, Engine, Execution, FuelScope, Halt, Host, ModuleSize, ResourceCharge, RowValue,
+    ScanDirection,
+};
+
+use super::profile::Profile;
 
 /// One call from the engine to the chain.
 pub enum HostCall {
@@ -23,26 +29,41 @@ pub enum HostCall {
     },
 }
 
-/// A [`ContractRunner`] that keeps the host calls of its latest execution.
+/// A [`ContractRunner`] that keeps the host calls and the profile of one transaction.
 #[derive(Default)]
-pub struct Tracer(Mutex<Vec<HostCall>>);
+pub struct Tracer(Mutex<(Vec<HostCall>, Profile)>);
 
 impl Tracer {
-    pub fn into_calls(self) -> Vec<HostCall> {
-        self.0.into_inner().unwrap_or_default()
+    /// Returns the host calls and the bill of the transaction, whose result is `receipt`.
+    pub fn finish(self, receipt: &Receipt) -> (Vec<HostCall>, Bill) {
+        let (calls, profile) = self.0.into_inner().unwrap_or_default();
+        (calls, profile.into_bill(receipt))
     }
 }
 
 impl ContractRunner for Tracer {
     fn run_call(&self, host: &mut dyn Host, call: Call<'_>) -> Result<Execution, LocalFault> {
-        let calls = &mut self.0.lock().expect("only one thread uses a tracer");
-        Engine::shared().call(&mut TracingHost { host, calls }, call)
+        let (calls, profile) = &mut *self.0.lock().expect("only one thread uses a tracer");
+        let mut tracing_host = TracingHost {
+            host,
+            calls,
+            profile,
+        };
+        let execution = Engine::shared().call(&mut tracing_host, call)?;
+        profile.leave_scope(execution.fuel, host.list_resource_charges());
+        Ok(execution)
+    }
+
+    fn record_final_charges(&self, list_charges: &dyn Fn() -> Vec<ResourceCharge>) {
+        let (_, profile) = &mut *self.0.lock().expect("only one thread uses a tracer");
+        profile.final_charges = list_charges();
     }
 }
 
 struct TracingHost<'a> {
     host: &'a mut dyn Host,
     calls: &'a mut Vec<HostCall>,
+    profile: &'a mut Profile,
 }
 
 impl TracingHost<'_> {
@@ -79,7 +100,44 @@ impl TracingHost<'_> {
     }
 }
 
+#[deny(
+    clippy::missing_trait_methods,
+    reason = "a method that is not passed on could change the result"
+)]
 impl Host for TracingHost<'_> {
+    fn is_profiled(&self) -> bool {
+        true
+    }
+
+    fn enter_fuel_scope(&mut self, contract: &Name, scope: FuelScope, fuel: u64) {
+        let charges = self.list_resource_charges();
+        self.profile.enter_scope(*contract, scope, fuel, charges);
+    }
+
+    fn list_resource_charges(&self) -> Vec<ResourceCharge> {
+        self.host.list_resource_charges()
+    }
+
+    fn expect_load(&mut self, estimated_ns: u64) {
+        self.host.expect_load(estimated_ns);
+    }
+
+    fn requires_shared_code(&self) -> bool {
+        self.host.requires_shared_code()
+    }
+
+    fn record_code_use(&mut self, code_use: CodeUse) {
+        self.host.record_code_use(code_use);
+    }
+
+    fn renew_reservation(&mut self, total_fuel: u64) -> Result<(), Halt> {
+        self.host.renew_reservation(total_fuel)
+    }
+
+    fn check_depleted_limit(&mut self) -> Result<(), Halt> {
+        self.host.check_depleted_limit()
+    }
+
     fn find_code_hash(&mut self, contract: &Name) -> Result<Option<Hash>, Halt> {
         self.record_call("call_contract", contract.to_string());
         self.host.find_code_hash(contract)
@@ -108,17 +166,20 @@ impl Host for TracingHost<'_> {
     }
 
     fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<RowValue>, Halt> {
+        self.profile.select_table(key);
         let value = self.host.get_row(contract, key)?;
         self.record_row("get_row", contract, key, value.as_deref());
         Ok(value)
     }
 
     fn set_row(&mut self, contract: &Name, key: &[u8], value: &[u8]) -> Result<(), Halt> {
+        self.profile.select_table(key);
         self.record_row("set_row", contract, key, Some(value));
         self.host.set_row(contract, key, value)
     }
 
     fn remove_row(&mut self, contract: &Name, key: &[u8]) -> Result<(), Halt> {
+        self.profile.select_table(key);
         self.record_row("remove_row", contract, key, None);
         self.host.remove_row(contract, key)
     }
@@ -130,6 +191,7 @@ impl Host for TracingHost<'_> {
         prefix: &[u8],
         cursor: Option<&[u8]>,
     ) -> Result<Option<Bytes>, Halt> {
+        self.profile.select_table(prefix);
         let key = self.host.find_key(contract, direction, prefix, cursor)?;
         let result = key
             .as_ref()
@@ -230,3 +292,6 @@ impl Host for TracingHost<'_> {
         self.host.revert_deferred_call();
     }
 }
+
+#[cfg(test)]
+mod tests;

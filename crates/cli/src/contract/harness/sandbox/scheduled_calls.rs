@@ -1,12 +1,9 @@
 //! Runs the scheduled calls of test blocks, in the order and within the limits of a real block.
 
 use anyhow::Result;
-use meterchain_chain::execution::{Environment, execute_transaction};
 use meterchain_chain::scheduled::{DueCalls, list_first_calls, read_scheduled_call};
-use meterchain_platform::WorkerPool;
 use meterchain_sdk::testing::protocol::{self, Script};
-use meterchain_types::{Account, BlockEntry, SLOT_DURATION_US, ScheduledCallId, get_slot};
-use meterchain_vm::Engine;
+use meterchain_types::{BlockEntry, SLOT_DURATION_US, ScheduledCallId, get_slot};
 
 use super::super::scripted_source::ScriptedSource;
 use super::{Sandbox, derive_block_seed};
@@ -54,21 +51,9 @@ impl Sandbox {
         while let Some(due_calls) = &mut due_calls
             && let Some(transaction) = due_calls.find_next(&self.state)?
         {
-            let environment = Environment {
-                rules,
-                runner: &Engine::shared(),
-                epoch: &self.epoch,
-                history: &self.history,
-                height,
-                slot,
-            };
             let block_seed = derive_block_seed(seed, height);
             let source = ScriptedSource::new(&transaction, Script::default(), time_us, block_seed);
-            let sender = Account::default();
-            let mut output =
-                execute_transaction(&environment, &self.state, &transaction, sender, source)?;
-            let writes = std::mem::take(&mut output.writes);
-            self.state = self.state.apply(writes, &WorkerPool::inline())?;
+            let output = self.execute_in_block(&transaction, source, height, slot)?;
             let id = protocol::ScheduledCallId {
                 contract: meterchain_sdk::Name::new(transaction.contract.as_str()),
                 action: meterchain_sdk::Name::new(transaction.action.as_str()),
@@ -85,7 +70,8 @@ impl Sandbox {
             executions.push(protocol::ScheduledExecution {
                 id,
                 height,
-                diagnostics: self.collect_diagnostics(&output),
+                diagnostics: std::mem::take(&mut self.diagnostics),
+                bill: std::mem::take(&mut self.bill),
                 execution: self.describe_execution(output),
             });
         }

@@ -1,11 +1,8 @@
 //! Settles the tickets that a test's transactions have committed.
 
 use anyhow::Result;
-use meterchain_chain::execution::{Environment, execute_transaction};
-use meterchain_platform::WorkerPool;
 use meterchain_sdk::testing::protocol;
-use meterchain_types::{Account, Hash, Name, SignedTransaction, get_slot};
-use meterchain_vm::Engine;
+use meterchain_types::{Hash, Name, SignedTransaction, get_slot};
 
 use super::super::scripted_source::ScriptedSource;
 use super::Sandbox;
@@ -26,21 +23,8 @@ impl Sandbox {
         let slot = get_slot(request.time_us);
         let seed = Hash::of_value("meterchain/test-ticket-seed/v1", &request.seed);
         let transaction = SignedTransaction::new(ticket.create_settlement(slot, seed), Vec::new());
-        let environment = Environment {
-            rules: self.epoch.get_rules()?,
-            runner: &Engine::shared(),
-            epoch: &self.epoch,
-            history: &self.history,
-            height: request.height,
-            slot,
-        };
         let source = ScriptedSource::new(&transaction, request.script, request.time_us, seed);
-        let sender = Account::default();
-        let mut output =
-            execute_transaction(&environment, &self.state, &transaction, sender, source)?;
-        let writes = std::mem::take(&mut output.writes);
-        self.state = self.state.apply(writes, &WorkerPool::inline())?;
-        self.diagnostics = self.collect_diagnostics(&output);
+        let output = self.execute_in_block(&transaction, source, request.height, slot)?;
         // A warning is about cancelling a loss, which no settlement can.
         let failure = (output.receipt.error_code).map(|code| {
             format!(

@@ -1,0 +1,18 @@
+# The breakdown of a bill
+
+`tx replay` printed 5,017 lines for one expensive call, without a cost for any of them, and test receipts had fuel but no resource charge.
+
+| Option | Result |
+|---|---|
+| Record the breakdown in each receipt | It changes the protocol, and every transaction pays for it |
+| Price the traced host calls again in the tool | A second copy of every price, which cannot see instructions, cold keys or paths |
+| Count by contract and table in the meter | A map lookup for each host call on every node |
+| The engine reports where fuel goes, only to a host that asks (chosen) | One call for each transaction and two untaken branches for each host function |
+
+The tracer reads the real totals at each boundary, and gives the difference to the scope that has ended. The rows therefore add up to the receipt by
+construction, which a test checks for each outcome under all five protocol versions. It also compares the traced receipt with the untraced one.
+
+Prices have tiers, so a resource has no single price. Each row gets what it added to the charge. The alternative, the mean price, would hide that the ninth
+cold key costs 40 times the eighth. Events are an exception, because they are charged together at the end.
+
+The tracer had left four methods of the host at their defaults, which a replay never needs but a test can. It now passes on all, and a lint keeps it so.
