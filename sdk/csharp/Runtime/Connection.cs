@@ -66,6 +66,9 @@ namespace Meterchain
     {
         /// <summary>With only subscriptions, a node is probed after this many response timeouts of silence.</summary>
         private const int IdleTimeoutFactor = 15;
+
+        /// <summary>A working node can lose a transaction, which is resent after this many response timeouts.</summary>
+        private const int ResultTimeoutFactor = 5;
         private const int MaxTimeoutFactor = 32;
 
         /// <summary>A node without a source of blocks is left once its last block is two slots old.</summary>
@@ -146,10 +149,18 @@ namespace Meterchain
             return WaitForAnswerAsync(number, cancellation);
         }
 
-        public Task<Json> SubmitAsync(SignedTransaction transaction, CancellationToken cancellation)
+        public async Task<Json> SubmitAsync(SignedTransaction transaction, CancellationToken cancellation)
         {
             _output.Enqueue((transaction.Data, WebSocketMessageType.Binary));
-            return WaitForAnswerAsync(transaction.Id, cancellation);
+            using var deadline = Tasks.CreateDeadline(TimeSpan.FromTicks(ResultTimeoutFactor * _options.ResponseTimeout.Ticks), cancellation);
+            try
+            {
+                return await WaitForAnswerAsync(transaction.Id, deadline.Token);
+            }
+            catch (OperationCanceledException) when (!cancellation.IsCancellationRequested)
+            {
+                throw new MeterchainException("unreachable", $"{Node.Name} has not decided transaction {transaction.Id} in time");
+            }
         }
 
         public Inbox Subscribe(Json request)

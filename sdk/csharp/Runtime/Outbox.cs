@@ -26,6 +26,8 @@ namespace Meterchain
                 Directory.CreateDirectory(directory);
                 // A second client would resend transactions that this one reports as refused.
                 _lockFile = new FileStream(Path.Combine(directory, "lock"), FileMode.OpenOrCreate, FileAccess.Write, FileShare.None);
+                // On Mono, FileShare excludes only the same process. Other runtimes cannot lock a range on every system.
+                if (Type.GetType("Mono.Runtime") is not null) _lockFile.Lock(0, 1);
                 foreach (string path in Directory.GetFiles(directory, "*.tx"))
                 {
                     byte[] data = File.ReadAllBytes(path);

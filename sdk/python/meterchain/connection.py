@@ -22,6 +22,8 @@ Message = dict[str, Any]
 
 # With only subscriptions, a node is probed after this many response timeouts of silence.
 _IDLE_TIMEOUT_FACTOR = 15
+# A working node can lose a transaction, which is resent after this many response timeouts.
+_RESULT_TIMEOUT_FACTOR = 5
 _MAX_TIMEOUT_FACTOR = 32
 # A node without a source of blocks is left once its last block is two slots old.
 _MAX_DISCONNECTED_AGE_MS = 1_000
@@ -118,7 +120,12 @@ class Connection:
         return await self._exchange(number, json.dumps(message))
 
     async def submit(self, transaction: SignedTransaction) -> Message:
-        return await self._exchange(transaction.id, transaction.data)
+        try:
+            async with asyncio.timeout(_RESULT_TIMEOUT_FACTOR * self._response_timeout):
+                return await self._exchange(transaction.id, transaction.data)
+        except TimeoutError:
+            message = f"{self.node.name} has not decided transaction {transaction.id} in time"
+            raise MeterchainError("unreachable", message) from None
 
     def subscribe(self, request: Message) -> Subscription:
         self._check_open()

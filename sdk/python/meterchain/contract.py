@@ -9,12 +9,13 @@ from .errors import AbiError
 from .receipt import Receipt
 
 T = TypeVar("T")
+T_co = TypeVar("T_co", covariant=True)
 K = TypeVar("K")
 V = TypeVar("V")
 
 
 @dataclass(frozen=True)
-class Call(Generic[T]):
+class Call(Generic[T_co]):
     """An action with its arguments. Creating one sends nothing."""
 
     contract: str
@@ -22,7 +23,7 @@ class Call(Generic[T]):
     args: bytes = field(repr=False)
     args_json: dict[str, Any]
     fingerprint: bytes | None = field(repr=False)
-    returns: Codec[T] = field(repr=False)
+    returns: Codec[T_co] = field(repr=False)
 
     @classmethod
     def create(
@@ -31,7 +32,7 @@ class Call(Generic[T]):
         action: str,
         fingerprint: str,
         arguments: Sequence[tuple[str, Codec[Any], object]],
-        returns: Codec[T],
+        returns: Codec[T_co],
     ) -> Self:
         """Encodes `arguments`, each of which is a name, a codec and a value."""
         encoded = {name: codec.encode(value, name) for name, codec, value in arguments}
@@ -44,7 +45,7 @@ class Call(Generic[T]):
         json = {"contract": self.contract, "action": self.action, "args": self.args_json}
         return json | ({"abi_fingerprint": self.fingerprint.hex()} if self.fingerprint else {})
 
-    def get_return_value(self, receipt: Receipt, index: int = -1) -> T:
+    def get_return_value(self, receipt: Receipt, index: int = -1) -> T_co:
         """Returns the value of the call at `index` of an executed transaction."""
         call = receipt.list_calls()[index]
         name, actual_name = f"{self.contract}.{self.action}", f"{call['contract']}.{call['action']}"

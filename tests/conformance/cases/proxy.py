@@ -35,8 +35,9 @@ class Answer:
 # What happens to a copy of a transaction. With any of these names, the client gets no answer:
 #   lose_answer: the node gets the copy, and the proxy goes down.
 #   hold: the copy stays in `copies`, as if in transit, and the connection ends.
+#   drop: the copy is lost, and everything else still passes.
 #   freeze: the connection stays open, and nothing passes any more.
-Fault = Answer | Literal["lose_answer", "hold", "freeze"] | None
+Fault = Answer | Literal["lose_answer", "hold", "drop", "freeze"] | None
 
 
 class Proxy:
@@ -56,7 +57,7 @@ class Proxy:
             Callable[[str, dict[str, str], str], tuple[dict[str, str], str]] | None
         ) = None
         self._session = session
-        self._is_frozen = False
+        self.is_frozen = False
         self._transports: set[asyncio.BaseTransport] = set()
         self._runner = web.ServerRunner(
             web.Server(self._handle_request, handler_cancellation=True), shutdown_timeout=0.01
@@ -91,19 +92,19 @@ class Proxy:
         return web.Response(status=502)
 
     async def _check_state(self) -> None:
-        if self._is_frozen:
+        if self.is_frozen:
             await asyncio.Future()
         if self.is_down:
             raise ConnectionError
 
     async def _apply_fault(self, copy: bytes) -> dict[str, Any] | None:
-        """Returns the proxy's own result, or None if the node is to answer."""
+        """Returns the proxy's own result, which is empty for none, or None to pass the copy on."""
         fault = self.fault
         if fault == "lose_answer":
             body = {"transactions": [base64.b64encode(copy).decode()]}
             async with self._session.post(f"{self.node_url}/v1/transactions", json=body):
                 pass
-        self._is_frozen |= fault == "freeze"
+        self.is_frozen |= fault == "freeze"
         self.copies.append(copy)
         self.copy_times.append(time.monotonic())
         if fault == "lose_answer":
@@ -111,6 +112,8 @@ class Proxy:
         await self._check_state()
         if fault == "hold":
             raise ConnectionError
+        if fault == "drop":
+            return {}
         return fault.create_result(copy) if isinstance(fault, Answer) else None
 
     async def _relay_request(self, request: web.BaseRequest) -> web.StreamResponse:
@@ -119,6 +122,8 @@ class Proxy:
             [copy] = json.loads(body)["transactions"]
             if result := await self._apply_fault(base64.b64decode(copy)):
                 return web.json_response({"results": [result]})
+            if result is not None:
+                await asyncio.Future()
         url = self.node_url + request.raw_path
         async with self._session.request(request.method, url, data=body or None) as answer:
             headers = {name.lower(): value for name, value in answer.headers.items()}
@@ -162,7 +167,7 @@ class Proxy:
                 elif frame.type == aiohttp.WSMsgType.BINARY:
                     if result := await self._apply_fault(frame.data):
                         await client.send_json({"type": "result"} | result)
-                    else:
+                    elif result is None:
                         await node.send_bytes(frame.data)
 
         async def relay_output(node: aiohttp.ClientWebSocketResponse) -> None:

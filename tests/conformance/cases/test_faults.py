@@ -10,7 +10,7 @@ from meterchain import SignedTransaction
 from .chain import INITIAL_BALANCE
 from .conftest import NATIVE_CLIENTS, Case
 from .driver import ClientError, wait_until
-from .proxy import Answer
+from .proxy import Answer, Fault
 
 BAN = Answer("refused", "account_banned")
 NO_ALLOWANCE = Answer("refused", "allowance_exceeded", is_retryable=True)
@@ -183,12 +183,21 @@ async def test_overloaded_node_gets_the_same_bytes_after_its_delay(case: Case) -
     assert (len(set(proxy.copies)), await case.get_spent_coins()) == (1, 5)
 
 
-async def test_frozen_node_is_left(case: Case) -> None:
+@pytest.mark.parametrize("fault", ["freeze", "drop"])
+async def test_node_without_a_result_is_left(case: Case, fault: Fault) -> None:
     first, second = await case.start_proxy("f0"), await case.start_proxy("g0")
-    first.fault = "freeze"
+    first.fault = fault
     client = await case.start_client(first, second, response_timeout=1)
     await client.run("send", **case.create_request())
     assert (len({*first.copies, *second.copies}), await case.get_spent_coins()) == (1, 5)
+
+
+async def test_read_leaves_a_frozen_node(case: Case) -> None:
+    first, second = await case.start_proxy("f0"), await case.start_proxy("g0")
+    client = await case.start_client(first, second, response_timeout=1)
+    assert await client.run("get_balance", account=case.player) == str(INITIAL_BALANCE)
+    first.is_frozen = True
+    assert await client.run("get_balance", account=case.player) == str(INITIAL_BALANCE)
 
 
 async def test_unreachable_chain_is_reported_without_a_transaction(case: Case) -> None:

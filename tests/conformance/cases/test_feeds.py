@@ -85,9 +85,10 @@ async def test_slow_consumer_resumes_after_its_buffer_is_full(case: Case) -> Non
     assert proxy.subscription_count > 1
 
 
-async def test_rows_follow_each_change_although_every_connection_loses_one(case: Case) -> None:
+@pytest.mark.parametrize("message_limit", [None, 1])
+async def test_rows_follow_each_change(case: Case, message_limit: int | None) -> None:
     first, second = await case.start_proxy("f0"), await case.start_proxy("g0")
-    first.feed_message_limit = second.feed_message_limit = 1
+    first.feed_message_limit = second.feed_message_limit = message_limit
     client = await case.start_client(first, second, response_timeout=0.5)
     await client.run(
         "send", **case.create_request(case.create_score(1, 10), case.create_score(2, 20))
