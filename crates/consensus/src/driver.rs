@@ -22,13 +22,14 @@ use crate::automaton::EngineAutomaton;
 use crate::control::{Availability, ControlActor, ControlSender};
 use crate::duplicate_key::DuplicateKeyDetector;
 use crate::elector::EpochElector;
-use crate::gate::journal::{self, BUFFER_BYTES};
+use crate::gate::journal;
 use crate::gate::poll::Poller;
 use crate::gate::record::VotingRecord;
 use crate::gate::rules::{DiskState, PollResult, VoteLimits};
 use crate::journal_store::JournalStore;
 use crate::layered_context::LayeredContext;
 use crate::mesh::Mesh;
+use crate::partition::{BUFFER_BYTES, create_page_cache};
 use crate::reporter::EngineReporter;
 use crate::scheme::{GatedScheme, export_certificate, get_private_key};
 use crate::turns::{TurnMonitor, Turns, ViewTimerLayer, retransmit_votes};
@@ -333,7 +334,7 @@ impl<A: Application> Driver<A> {
             floor,
             replay_buffer: BUFFER_BYTES,
             write_buffer: BUFFER_BYTES,
-            page_cache: journal::create_page_cache(),
+            page_cache: create_page_cache(),
             leader_timeout: ENGINE_TIMEOUT,
             certification_timeout: 2 * ENGINE_TIMEOUT,
             timeout_retry: RETRANSMISSION_INTERVAL,

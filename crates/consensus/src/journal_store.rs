@@ -18,10 +18,10 @@ use commonware_storage::journal::segmented::variable::{Config, Journal};
 use meterchain_types::{decode, encode};
 use parking_lot::Mutex;
 
-use crate::gate::journal::{BUFFER_BYTES, create_page_cache, remove_partition};
 use crate::gate::journal_end::{JournalEnd, Position};
 use crate::gate::state::SharedGate;
 use crate::layered_context::ContextLayer;
+use crate::partition::{BUFFER_BYTES, create_page_cache, remove_partition};
 
 /// The log continues in a new file, which starts with all files, after about this many bytes.
 const SECTION_BYTES: u64 = 8 << 20;

@@ -18,6 +18,7 @@ mod journal_store;
 mod layered_context;
 mod limited_blob;
 pub mod mesh;
+mod partition;
 mod reporter;
 mod scheme;
 mod status;

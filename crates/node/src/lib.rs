@@ -9,6 +9,7 @@
 //!
 //! [`Node`] runs on any Commonware runtime; the crate `server` gives it real sockets, disks and clocks.
 
+mod cancellation;
 mod committer;
 mod config;
 mod config_comments;

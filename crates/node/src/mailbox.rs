@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use meterchain_consensus::{Application, Event, ViewContext};
-use meterchain_network::BranchConflict;
-use meterchain_network::Network;
+use meterchain_network::{BranchConflict, Network};
 use meterchain_platform::DiskOperations;
 use meterchain_storage::snapshot::StagedSnapshot;
 use meterchain_types::{Certificate, Hash, LocalFault, Name, SignedHeader};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::ledger::ViewTracker;
+use crate::cancellation::ViewTracker;
 use crate::seed_shares::ShareInbox;
 use crate::wire::{BlockMessage, BlockPart, Round, encode_message};
 

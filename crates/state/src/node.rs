@@ -10,10 +10,13 @@ use crate::{
     Record, SegmentIds,
     hashing::{EMPTY_HASH, hash_bucket, hash_inner, hash_leaf},
     pager::Page,
-    tree::MAX_BUCKET_BYTES,
 };
 
 const CACHE_LINE_BYTES: usize = 64;
+/// A subtree of the ordered tree with records of at most this length is one bucket. The limit is
+/// part of the root's definition.
+pub(crate) const MAX_BUCKET_BYTES: usize = 1024;
+
 /// The reference counts and the unused end of an allocation.
 const ALLOCATION_OVERHEAD_BYTES: usize = 24;
 /// The same for a bucket, whose size class is coarser.

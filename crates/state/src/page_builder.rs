@@ -1,17 +1,17 @@
 //! Cuts the changed nodes of a tree into pages, and moves the pages of segments that are collected.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::collections::VecDeque;
+use std::sync::Arc;
 
 use meterchain_platform::WorkerPool;
 use meterchain_types::{Commitment, Hash, LocalFault};
 
-use crate::{
-    Location, SegmentIds, StoredBytes, Stream, Summary,
-    node::{Inner, Node},
-    page::{PageReference, encode_index_page},
-    pager::Page,
-    tree::Tree,
-};
+use crate::node::{Inner, Node};
+use crate::page::PageReference;
+use crate::page_encoding::encode_index_page;
+use crate::pager::Page;
+use crate::tree::Tree;
+use crate::{Location, SegmentIds, StoredBytes, Stream, Summary};
 
 // These limits have no effect on the root, and pages written under other limits stay readable.
 const MAX_LEAF_PAGE_BYTES: usize = 4096;

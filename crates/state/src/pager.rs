@@ -11,7 +11,21 @@ use std::{
 use meterchain_types::LocalFault;
 use parking_lot::{Mutex, RwLock};
 
-use crate::{Location, SegmentIds, node::Node, page::PageReference, prefetch::record_disk_wait};
+use crate::{Location, SegmentIds, node::Node, page::PageReference};
+
+thread_local! {
+    static DISK_WAIT_COUNT: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
+/// Returns how many page reads of the calling thread have waited for a disk. It depends on caches,
+/// so it may guide only scheduling.
+pub fn get_disk_wait_count() -> u64 {
+    DISK_WAIT_COUNT.get()
+}
+
+fn record_disk_wait() {
+    DISK_WAIT_COUNT.set(get_disk_wait_count().wrapping_add(1));
+}
 
 /// Reads what a [`PageWriter`](crate::PageWriter) stored.
 pub trait PageReader: Send + Sync {

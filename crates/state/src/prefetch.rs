@@ -5,25 +5,9 @@ use std::cell::Cell;
 use bytes::Bytes;
 use meterchain_types::{Commitment, Hash, LocalFault};
 
-use crate::{
-    ScanOrder, State, StateReader,
-    key_bits::{get_end_bit_index, is_bit_set},
-    node::Node,
-};
-
-thread_local! {
-    static DISK_WAIT_COUNT: Cell<u64> = const { Cell::new(0) };
-}
-
-/// Returns how many page reads of the calling thread have waited for a disk. It depends on caches,
-/// so it may guide only scheduling.
-pub fn get_disk_wait_count() -> u64 {
-    DISK_WAIT_COUNT.get()
-}
-
-pub(crate) fn record_disk_wait() {
-    DISK_WAIT_COUNT.set(get_disk_wait_count().wrapping_add(1));
-}
+use crate::key_bits::{get_end_bit_index, is_bit_set};
+use crate::node::Node;
+use crate::{ScanOrder, State, StateReader};
 
 /// A view of a state for runs whose results are discarded. Where a read would wait for the disk, it
 /// only starts that read and reports no entry, so that one run starts the reads of many keys.

@@ -9,13 +9,10 @@ use smallvec::SmallVec;
 use crate::{
     InvalidSubtree, Pager, Record, Summary,
     key_bits::{find_first_difference, get_end_bit_index, is_bit_set},
-    node::{Bucket, Entry, Node},
+    node::{Bucket, Entry, MAX_BUCKET_BYTES, Node},
     pager::Page,
 };
 
-/// A subtree of the ordered tree with records of at most this length is one bucket. The limit is
-/// part of the root's definition.
-pub(crate) const MAX_BUCKET_BYTES: usize = 1024;
 /// Below this number of entries, sharing the work with another thread costs more than it saves.
 const MIN_PARALLEL_ENTRIES: usize = 96;
 /// The same for the smaller of two tasks. It also keeps the pool's frames off a long path.

@@ -7,13 +7,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::RwLock;
 
-use crate::contract::{Code, CodeKey, Contract};
+use crate::contract::{CacheId, Code, CodeKey, Contract};
 
 static NEXT_CACHE_ID: AtomicU64 = AtomicU64::new(0);
-
-/// Distinguishes the caches of one process.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct CacheId(u64);
 
 /// Evicts the least recently used contracts above its capacity.
 ///

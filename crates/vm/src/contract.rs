@@ -10,14 +10,18 @@ use meterchain_types::{ErrorCode, Hash, LocalFault, Rules};
 use parking_lot::MutexGuard;
 
 use crate::block_usage::BlockUsage;
-use crate::code_cache::CacheId;
 use crate::compile_trigger::CompileTrigger;
 use crate::instrument::{encode_module, instrument_functions, list_global_exports};
 use crate::interpreter::InterpretedCode;
+use crate::limits::RED_ZONE_BYTES;
 use crate::memory_image::MemoryImage;
 use crate::native::NativeCode;
 use crate::validate::ValidModule;
 use crate::{Halt, to_fault, to_usize};
+
+/// Distinguishes the caches of one process.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct CacheId(pub u64);
 
 /// Identifies a [`Contract`] in every cache. Instrumentation writes a version's prices into the code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -92,9 +96,6 @@ pub(crate) struct PreparedModule {
     pub has_stack_pointer: bool,
     pub block_usage: BlockUsage,
 }
-
-/// LLVM's leaf functions use this much stack without moving the pointer.
-pub(crate) const RED_ZONE_BYTES: i32 = 128;
 
 /// Names the cause of an access outside memory if the stack, which grows down to 0, is exhausted.
 pub(crate) fn classify_failure(halt: Halt, stack_pointer: Option<i32>) -> Halt {

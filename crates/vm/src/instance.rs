@@ -9,8 +9,7 @@ use std::sync::Arc;
 
 use meterchain_types::LocalFault;
 
-use crate::code_cache::CacheId;
-use crate::contract::{Code, CodeKey, Contract, PreparedModule, classify_failure};
+use crate::contract::{CacheId, Code, CodeKey, Contract, PreparedModule, classify_failure};
 use crate::frame::Frame;
 use crate::interpreter::InterpretedInstance;
 use crate::limits::PAGE_BYTES;

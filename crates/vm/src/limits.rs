@@ -71,3 +71,5 @@ pub const MAX_DRAW_BYTES: usize = 256;
 pub const MAX_DEFERRED_ARGUMENT_BYTES: usize = 64 * 1024;
 /// Length of the arguments of a ticket.
 pub const MAX_TICKET_ARGUMENT_BYTES: usize = 1024;
+/// LLVM's leaf functions use this much stack without moving the pointer.
+pub(crate) const RED_ZONE_BYTES: i32 = 128;

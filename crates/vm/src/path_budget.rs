@@ -7,13 +7,10 @@ use std::collections::BTreeSet;
 
 use meterchain_types::{Name, PagePrices};
 
-use crate::Halt;
-use crate::session::Session;
-
 /// The keys that have been accessed since the draw.
 pub(crate) struct PathBudget {
     /// Its `free_count` decreases with each access.
-    prices: PagePrices,
+    pub prices: PagePrices,
     keys: BTreeSet<(Name, Vec<u8>)>,
 }
 
@@ -25,7 +22,7 @@ impl PathBudget {
 
     /// Records `key`, and returns the most pages on its path that no earlier key has loaded. A key
     /// shares the most with its neighbours in key order.
-    fn add_key(&mut self, contract: &Name, key: &[u8]) -> u64 {
+    pub fn add_key(&mut self, contract: &Name, key: &[u8]) -> u64 {
         let entry = (*contract, key.to_vec());
         let neighbours = [
             self.keys.range(..&entry).next_back(),
@@ -39,7 +36,7 @@ impl PathBudget {
         page_count
     }
 
-    fn compute_fuel(&mut self, page_count: u64) -> u64 {
+    pub fn compute_fuel(&mut self, page_count: u64) -> u64 {
         let paid_count = page_count.saturating_sub(self.prices.free_count);
         self.prices.free_count = self.prices.free_count.saturating_sub(page_count);
         paid_count.saturating_mul(self.prices.fuel)
@@ -66,34 +63,6 @@ fn count_unshared_levels(key: &[u8], other_key: &[u8]) -> u64 {
         u64::from(first_level_count).saturating_add(1),
         |count, _| count.saturating_add(9),
     )
-}
-
-impl Session<'_> {
-    /// Precedes an access to the row `key` of `contract`.
-    pub fn charge_row_path(&mut self, contract: &Name, key: &[u8]) -> Result<(), Halt> {
-        self.charge_pages(|budget| budget.add_key(contract, key))
-    }
-
-    /// Precedes a walk to a key that the contract does not choose.
-    pub fn charge_whole_path(&mut self) -> Result<(), Halt> {
-        self.charge_pages(|budget| budget.prices.path_count)
-    }
-
-    /// Records the `key` that a scan has found, whose path [`Self::charge_whole_path`] has covered.
-    pub fn record_found_key(&mut self, contract: &Name, key: &[u8]) {
-        if let Some(budget) = &mut self.path_budget {
-            budget.add_key(contract, key);
-        }
-    }
-
-    fn charge_pages(&mut self, count: impl FnOnce(&mut PathBudget) -> u64) -> Result<(), Halt> {
-        let Some(budget) = &mut self.path_budget else {
-            return Ok(());
-        };
-        let page_count = count(budget);
-        let fuel = budget.compute_fuel(page_count);
-        self.charge_fuel(fuel)
-    }
 }
 
 #[cfg(test)]

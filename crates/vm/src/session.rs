@@ -262,6 +262,32 @@ impl<'a> Session<'a> {
         self.charge_fuel(fuel)
     }
 
+    /// Precedes an access to the row `key` of `contract`.
+    pub fn charge_row_path(&mut self, contract: &Name, key: &[u8]) -> Result<(), Halt> {
+        self.charge_pages(|budget| budget.add_key(contract, key))
+    }
+
+    /// Precedes a walk to a key that the contract does not choose.
+    pub fn charge_whole_path(&mut self) -> Result<(), Halt> {
+        self.charge_pages(|budget| budget.prices.path_count)
+    }
+
+    /// Records the `key` that a scan has found, whose path [`Self::charge_whole_path`] has covered.
+    pub fn record_found_key(&mut self, contract: &Name, key: &[u8]) {
+        if let Some(budget) = &mut self.path_budget {
+            budget.add_key(contract, key);
+        }
+    }
+
+    fn charge_pages(&mut self, count: impl FnOnce(&mut PathBudget) -> u64) -> Result<(), Halt> {
+        let Some(budget) = &mut self.path_budget else {
+            return Ok(());
+        };
+        let page_count = count(budget);
+        let fuel = budget.compute_fuel(page_count);
+        self.charge_fuel(fuel)
+    }
+
     /// Returns whether the meter was paused before.
     pub fn set_meter_paused(&mut self, is_paused: bool) -> bool {
         let was_paused = std::mem::replace(&mut self.is_meter_paused, is_paused);

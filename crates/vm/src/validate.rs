@@ -7,7 +7,6 @@ use wasmparser::{
     Validator, ValidatorResources, WasmFeatures,
 };
 
-use crate::contract::RED_ZONE_BYTES;
 use crate::imports::{HOST_FUNCTION_NAMES, HOST_MODULE, find_host_signature};
 use crate::limits::*;
 use crate::to_usize;

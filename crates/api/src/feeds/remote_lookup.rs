@@ -8,7 +8,7 @@ use crate::caller::{Caller, MIN_HEIGHT_TIMEOUT};
 use crate::context::Context;
 use crate::error::ApiError;
 use crate::feeds::history_lookup::LookupOutput;
-use crate::feeds::submission::MinHeights;
+use crate::feeds::min_heights::MinHeights;
 use crate::feeds::transaction_tracker::{
     Decision, create_final_decision, create_refused_result, create_result,
 };

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::caller::{Caller, MIN_HEIGHT_TIMEOUT};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
+pub use crate::feeds::min_heights::MinHeights;
 use crate::feeds::remote_lookup::submit_to_follower;
 use crate::feeds::transaction_tracker::{create_refused_result, create_result};
 use crate::limits::Connection;
@@ -19,26 +20,6 @@ use crate::queries::head_state::HeadState;
 use crate::services::Services;
 
 const MEMPOOL_POLL_INTERVAL: Duration = Duration::from_millis(1);
-
-/// The states that may answer a submission.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    borsh::BorshSerialize,
-    borsh::BorshDeserialize,
-)]
-pub struct MinHeights {
-    /// No older state admits a transaction.
-    pub admission: u64,
-    /// No older state refuses one.
-    pub refusal: u64,
-}
 
 /// Fails if the caller's transactions must be refused before they are decoded.
 pub fn check_submissions_allowed(caller: &Caller) -> ApiResult<()> {

@@ -105,7 +105,13 @@ impl TransactionFilter {
         let (all_indexes, topic_indexes) = match &self.topic {
             Some(topic) => (
                 0..0,
-                (block.event_topics).find_events(source, &block.block, index, topic)?,
+                (block.event_topics).find_events(
+                    &source.abis,
+                    &source.get_head().chain_state,
+                    &block.block,
+                    index,
+                    topic,
+                )?,
             ),
             None => (0..events.len(), EventIndexes::new()),
         };

@@ -7,7 +7,8 @@ use meterchain_types::{Block, LocalFault};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use crate::queries::state_source::StateSource;
+use crate::queries::abi_cache::AbiCache;
+use crate::queries::head_state::HeadState;
 
 /// An entry with more events is indexed at its first search.
 const MAX_SCANNED_EVENT_COUNT: usize = 8;
@@ -23,7 +24,8 @@ impl EventTopics {
     /// Returns the ascending indexes of the events with `topic` in the entry `entry_index` of `block`.
     pub fn find_events(
         &self,
-        source: &StateSource,
+        abis: &AbiCache,
+        head: &HeadState,
         block: &Block,
         entry_index: usize,
         topic: &str,
@@ -34,7 +36,7 @@ impl EventTopics {
         };
         if block.entries[entry_index].receipt.events.len() <= MAX_SCANNED_EVENT_COUNT {
             let mut indexes = EventIndexes::new();
-            visit_topics(source, block, entry_index, |value, index| {
+            visit_topics(abis, head, block, entry_index, |value, index| {
                 if value == topic {
                     add_index(&mut indexes, index);
                 }
@@ -46,7 +48,7 @@ impl EventTopics {
             Some(by_topic) => by_topic,
             None => {
                 let mut by_topic = IndexesByTopic::default();
-                visit_topics(source, block, entry_index, |value, index| {
+                visit_topics(abis, head, block, entry_index, |value, index| {
                     add_index(by_topic.entry(value.into()).or_default(), index);
                 })?;
                 (self.0.lock().entry(entry_index).or_insert(by_topic.into())).clone()
@@ -57,16 +59,15 @@ impl EventTopics {
 }
 
 fn visit_topics(
-    source: &StateSource,
+    abis: &AbiCache,
+    head: &HeadState,
     block: &Block,
     entry_index: usize,
     mut visit: impl FnMut(&str, usize),
 ) -> Result<(), LocalFault> {
-    let (head, slot) = (source.get_head(), block.header.slot);
+    let slot = block.header.slot;
     for (index, event) in block.entries[entry_index].receipt.events.iter().enumerate() {
-        if let Some(abi) =
-            (source.abis).load_receipt_abi(&head.chain_state, event.contract, slot)?
-        {
+        if let Some(abi) = abis.load_receipt_abi(head, event.contract, slot)? {
             abi.visit_topics(event.name.as_str(), &event.data, |value| {
                 visit(value, index)
             });

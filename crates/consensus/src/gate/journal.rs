@@ -1,16 +1,12 @@
 //! The gate's access to the engine's journal.
 
-use std::num::NonZeroUsize;
-
 use commonware_consensus::Viewable;
 use commonware_consensus::simplex::types::Artifact;
 use commonware_cryptography::certificate::Verifier;
 use commonware_cryptography::sha256::Digest;
-use commonware_runtime::buffer::paged::CacheRef;
 use commonware_runtime::{Error as RuntimeError, ReadOptions, Storage};
 use commonware_storage::journal::Error as JournalError;
 use commonware_storage::journal::segmented::variable::{Config, Journal};
-use commonware_utils::{NZU16, NZUsize};
 use meterchain_types::Certificate;
 
 use super::journal_end::remove_journal_end;
@@ -18,43 +14,18 @@ use super::record::VotingRecord;
 use super::state::SharedGate;
 use crate::journal_store::{JournalStore, get_partitions};
 use crate::layered_context::LayeredContext;
+use crate::partition::{BUFFER_BYTES, create_page_cache, is_corruption, remove_partition};
 use crate::scheme::{GatedScheme, ViewCertificate, export_certificate};
 use crate::{Application, ConsensusError, Event, RuntimeContext};
 
-/// The size of the journal's read buffer, and of the write buffer of each view.
-pub(crate) const BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
 /// The [`JournalStore`] has only this partition.
 pub(crate) const PARTITION: &str = "votes";
-
-pub(crate) fn create_page_cache() -> CacheRef {
-    // With its 12-byte checksum record, a page fills one 4 KiB disk block.
-    CacheRef::new(NZU16!(4_084), NZUsize!(16))
-}
-
-pub(crate) async fn remove_partition(
-    context: &impl Storage,
-    partition: &str,
-) -> Result<(), RuntimeError> {
-    match context.remove(partition, None).await {
-        Err(RuntimeError::PartitionMissing(_)) => Ok(()),
-        result => result,
-    }
-}
 
 pub(crate) async fn remove_journal(context: &impl Storage, epoch: u64) -> Result<(), RuntimeError> {
     for partition in get_partitions(epoch) {
         remove_partition(context, &partition).await?;
     }
     remove_journal_end(context, epoch).await
-}
-
-pub(super) fn is_corruption(error: &RuntimeError) -> bool {
-    matches!(
-        error,
-        RuntimeError::BlobCorrupt(..)
-            | RuntimeError::InvalidChecksum
-            | RuntimeError::BlobInsufficientLength
-    )
 }
 
 /// Loads the journal of `epoch` into the gate, so that polls are answered before the engine runs.

@@ -10,8 +10,8 @@ use meterchain_platform::{NodeEvent, emit_event};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use super::journal::{is_corruption, remove_partition};
 use super::rules::DiskState;
+use crate::partition::{is_corruption, remove_partition};
 use crate::{ConsensusError, RuntimeContext};
 
 /// The name of the record's subdirectory in the consensus directory.

@@ -3,19 +3,16 @@
 //! A certificate proves that a block was final on some branch. Its `seeds_hash` proves which one,
 //! because a resumed chain repeats no seed of an abandoned block.
 
-use meterchain_types::{BlockHeader, Certificate, Hash, SEED_HISTORY_LENGTH, SignedHeader, decode};
+use meterchain_types::{BlockHeader, Hash, SEED_HISTORY_LENGTH, decode};
 
 use super::HistoryStore;
-use super::archive_link::ArchiveLink;
+use super::archive_link::{ArchiveLink, FinalityCheck};
 use super::error::Result;
 use super::pack_ids::PackIds;
 use crate::snapshot::Manifest;
 
 /// The most packs, and the most snapshots for each, whose seeds one search compares.
 const MAX_ATTEMPTS: usize = 8;
-
-/// Returns whether a certificate makes a header final.
-pub type FinalityCheck<'a> = &'a dyn Fn(&SignedHeader, &Certificate) -> bool;
 
 impl HistoryStore {
     /// Finds the newest pack below `gap_height` that is of this chain, stores its last id in `ids`,

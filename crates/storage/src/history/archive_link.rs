@@ -5,17 +5,16 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use meterchain_archive::{Archive, BranchDirectory, ReadPattern};
-use meterchain_types::{Hash, LocalFault, MAX_LIFETIME_SLOTS};
+use meterchain_types::{Certificate, Hash, LocalFault, MAX_LIFETIME_SLOTS, SignedHeader};
 use parking_lot::Mutex;
 
 use super::HistoryStore;
-use super::archive_gaps::FinalityCheck;
 use super::catalog::HistoryStart;
 use super::error::{HistoryError, Result};
 use super::pack::Pack;
+use super::pack_cache::PackCache;
 use super::pack_ids::PackIds;
 use super::pack_range::{get_pack_name, parse_pack_name};
-use super::packing::PackCache;
 use super::record::RecordFile;
 
 pub(super) const PACK_PREFIX: &str = "blocks/";
@@ -25,6 +24,9 @@ pub(super) const PARTIAL_PREFIX: &str = "partial-blocks/";
 const MAX_LINKED_PACKS_PER_READ: u64 = 32;
 /// The size of the first listing, which is enough unless foreign objects fill it.
 const FIRST_NAME_COUNT: usize = 100;
+
+/// Returns whether a certificate makes a header final.
+pub type FinalityCheck<'a> = &'a dyn Fn(&SignedHeader, &Certificate) -> bool;
 
 /// What a history knows about its archive. None of it is stored.
 pub(super) struct ArchiveLink {

@@ -14,9 +14,8 @@ use super::index_file::get_index_name;
 use super::log::{SegmentLog, get_log_name};
 use super::pack::Pack;
 use super::pack_range::{PackRange, parse_pack_name};
-use super::read::read_final_bytes;
 use super::record::{RecordFile, TEMPORARY_SUFFIX};
-use super::segment::Segment;
+use super::segment::{Segment, read_final_bytes};
 use crate::file_system::FileSystem;
 
 /// The first block of some part of the history.

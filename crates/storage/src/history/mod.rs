@@ -23,6 +23,7 @@ mod lineage_file;
 mod log;
 mod lost_blocks;
 mod pack;
+mod pack_cache;
 mod pack_ids;
 mod pack_range;
 mod pack_repair;
@@ -32,8 +33,11 @@ mod record;
 mod retention;
 mod search;
 mod segment;
+mod stored_transaction;
+mod tagging;
 mod tags;
 mod totals;
+mod totals_reader;
 mod verified_indexes;
 
 use std::collections::BTreeSet;
@@ -45,22 +49,23 @@ use meterchain_types::{Block, FinalBlock, Hash, LocalFault};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use serde::{Deserialize, Serialize};
 
-pub use self::archive_gaps::FinalityCheck;
-pub use self::archive_import::ArchivedBranch;
 use self::archive_link::ArchiveLink;
 use self::catalog::Catalog;
 use self::error::HistoryError;
 use self::lineage_file::StoredLineages;
 use self::log::SegmentLog;
 use self::pack::PackWriter;
-use self::packing::PackCache;
-pub use self::read::StoredTransaction;
-pub use self::search::{HistoryCursor, HistoryFilter, HistoryPage, InvalidCursor};
+use self::pack_cache::PackCache;
 use self::segment::Segment;
 use self::tags::LogTags;
+use crate::file_system::FileSystem;
+
+pub use self::archive_import::ArchivedBranch;
+pub use self::archive_link::FinalityCheck;
+pub use self::search::{HistoryCursor, HistoryFilter, HistoryPage, InvalidCursor};
+pub use self::stored_transaction::StoredTransaction;
 pub use self::tags::TopicSource;
 pub use self::totals::BlockTotals;
-use crate::file_system::FileSystem;
 
 /// The disk limits of a [`HistoryStore`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

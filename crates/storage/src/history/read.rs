@@ -4,7 +4,7 @@ use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use meterchain_types::{
-    Block, BlockEntry, BlockHeader, Certificate, FinalBlock, Hash, LocalFault, MAX_LIFETIME_SLOTS,
+    Block, BlockHeader, Certificate, FinalBlock, Hash, LocalFault, MAX_LIFETIME_SLOTS,
     SEED_HISTORY_LENGTH, SignedHeader, TransactionId,
 };
 
@@ -14,19 +14,9 @@ use super::catalog::HistoryStart;
 use super::error::{self, HistoryError};
 use super::pack::{Pack, PackIndex};
 use super::record::RecordFile;
-use super::segment::Segment;
+use super::segment::{Segment, read_final_bytes};
+use super::stored_transaction::StoredTransaction;
 use super::verified_indexes::IndexSearch;
-
-/// A final transaction with its receipt and its position in the chain.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct StoredTransaction {
-    /// The height of its block.
-    pub height: u64,
-    /// The slot of its block.
-    pub slot: u64,
-    /// The transaction and its receipt.
-    pub entry: BlockEntry,
-}
 
 impl HistoryStore {
     /// Returns the height of the last final block, or `None` if the store is empty.
@@ -297,15 +287,6 @@ impl HistoryStore {
                 .transpose()
         })
     }
-}
-
-pub(super) fn read_final_bytes(log: &RecordFile, row: &BlockRow) -> error::Result<Vec<u8>> {
-    let mut bytes = log.read_payload(row.block)?;
-    let certificate =
-        log.read_range(row.finalization, row.certificate_start..row.certificate_end)?;
-    bytes.reserve_exact(certificate.len());
-    bytes.extend(certificate);
-    Ok(bytes)
 }
 
 fn read_transaction(segment: &Segment, posting: &Posting) -> error::Result<StoredTransaction> {

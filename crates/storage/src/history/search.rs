@@ -11,7 +11,7 @@ use super::HistoryStore;
 use super::catalog::{Catalog, HistoryStart};
 use super::error::{HistoryError, Result};
 use super::pack::{Pack, PackIndex};
-use super::read::StoredTransaction;
+use super::stored_transaction::StoredTransaction;
 use super::tags::{TopicSource, get_sponsor_tag};
 use super::verified_indexes::IndexSearch;
 

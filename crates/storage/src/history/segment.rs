@@ -239,3 +239,12 @@ fn scan_blocks<'a>(
         .filter(|posting| posting.key == key)
         .collect()
 }
+
+pub(super) fn read_final_bytes(log: &RecordFile, row: &BlockRow) -> Result<Vec<u8>> {
+    let mut bytes = log.read_payload(row.block)?;
+    let certificate =
+        log.read_range(row.finalization, row.certificate_start..row.certificate_end)?;
+    bytes.reserve_exact(certificate.len());
+    bytes.extend(certificate);
+    Ok(bytes)
+}

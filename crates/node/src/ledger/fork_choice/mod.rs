@@ -2,7 +2,9 @@
 //!
 //! Its inputs are blocks, verdicts, consensus events and certificates, in any order.
 
+mod awaited_blocks;
 mod conflict;
+mod finality;
 mod query;
 mod rounds;
 #[cfg(test)]
@@ -15,47 +17,22 @@ use std::time::Duration;
 
 use meterchain_chain::ChainState;
 use meterchain_consensus::ViewContext;
-use meterchain_network::BranchConflict;
-use meterchain_network::message::CertifiedHeader;
-use meterchain_types::{
-    Block, Certificate, FinalBlock, Hash, LocalFault, SignedHeader, get_encoded_length,
-};
-use tracing::error;
+use meterchain_types::{Block, Certificate, Hash, SignedHeader, get_encoded_length};
 
-pub(crate) use self::conflict::Conflict;
-use self::conflict::{FinalityClaim, excludes_block, find_header_through, get_round};
+use self::conflict::FinalityClaim;
 use self::query::{Answer, evaluate_query};
 use self::rounds::Rounds;
-use self::tree::{BlockTree, TreeNode, Verdict};
-use super::LedgerStop;
-use crate::evidence::Divergence;
+use self::tree::{BlockTree, Verdict};
 use crate::mailbox::{Query, QueryKind};
 use crate::progress::Progress;
 use crate::wire::Round;
 
-const MAX_CERTIFICATE_COUNT: usize = 16;
+pub(super) use self::awaited_blocks::ReplayTask;
+pub(crate) use self::conflict::Conflict;
+pub(super) use self::finality::{Finalization, HeaderReader, create_divergence};
+
 /// This many ancestors of a new block can be awaiting their certificates on a healthy network.
 const USUAL_PENDING_BLOCK_COUNT: usize = 2;
-
-/// Reads a final header that is no longer in memory. It returns `None` for a pruned height.
-pub(super) trait HeaderReader: Fn(u64) -> Result<Option<SignedHeader>, LocalFault> {}
-
-impl<F: Fn(u64) -> Result<Option<SignedHeader>, LocalFault>> HeaderReader for F {}
-
-/// Consecutive blocks that have become final. The last one has a certificate.
-pub(super) struct Finalization {
-    pub blocks: Vec<(FinalBlock, ChainState)>,
-    /// The length of the longest valid branch that these blocks abandon, if there is one.
-    pub abandoned_depths: Vec<usize>,
-}
-
-pub(super) struct ReplayTask {
-    pub block: Block,
-    pub parent: ChainState,
-    /// The round with which the replay may be cancelled: the block's own, or that of a descendant.
-    /// `None` if an honest producer has replayed the block and this node cannot continue without it.
-    pub awaiting_round: Option<Round>,
-}
 
 /// What remains to do after [`ForkChoice::answer_queries`].
 #[derive(Default)]
@@ -169,150 +146,6 @@ impl ForkChoice {
 
     pub fn add_query(&mut self, query: Query) {
         self.queries.push(query);
-    }
-
-    /// Keeps a verified certificate until its block has been replayed.
-    pub fn add_certificate(
-        &mut self,
-        certificate: Certificate,
-        reader: impl HeaderReader,
-    ) -> Result<(), LedgerStop> {
-        let round = get_round(&certificate);
-        let known_claim = if self.is_settled(round) {
-            let final_height = self.get_final_state().header.height;
-            find_header_through(round, final_height, |height| {
-                self.read_final_header(height, &reader)
-            })?
-            .filter(|header| header.id() != certificate.block_id)
-            .map(FinalityClaim::FinalHeader)
-        } else {
-            (self.certificates.iter())
-                .find(|(other_round, other)| {
-                    excludes_block(&certificate, **other_round, other.block_id)
-                        || excludes_block(other, round, certificate.block_id)
-                })
-                .map(|(_, other)| FinalityClaim::Certificate(other.clone()))
-        };
-        if let Some(known) = known_claim {
-            return self.report_conflict(
-                round.epoch,
-                known,
-                FinalityClaim::Certificate(certificate),
-            );
-        }
-        if !self.is_settled(round) {
-            self.certificates.insert(round, certificate);
-        }
-        if self.certificates.len() > MAX_CERTIFICATE_COUNT {
-            self.certificates.pop_first();
-        }
-        Ok(())
-    }
-
-    /// Returns whether the certified `header` is a child of `parent`, the last final block or a
-    /// certified descendant. `certificate` is the header's own or that of a descendant.
-    pub fn is_next_certified_block(
-        &self,
-        parent: &Arc<SignedHeader>,
-        header: &Arc<SignedHeader>,
-        certificate: Option<&Certificate>,
-        reader: impl HeaderReader,
-    ) -> Result<bool, LedgerStop> {
-        if header.parent_id == parent.id() {
-            return Ok(true);
-        }
-        // Slots increase along a chain, which reveals a conflict even at a height that is not stored.
-        let is_out_of_order = header.height.cmp(&parent.height) != header.slot.cmp(&parent.slot);
-        let known = if header.height == parent.height + 1 {
-            Some(parent.clone())
-        } else {
-            (self.read_final_header(header.height, &reader)?)
-                .or_else(|| is_out_of_order.then(|| parent.clone()))
-                .filter(|known| known.id() != header.id())
-        };
-        if let Some(known) = known {
-            let received = FinalityClaim::CertifiedHeader(header.clone(), certificate.cloned());
-            self.report_conflict(header.epoch, FinalityClaim::FinalHeader(known), received)?;
-        }
-        Ok(false)
-    }
-
-    /// Stops the ledger for a conflict that a peer has proven, unless its epoch has ended.
-    pub fn check_conflict(
-        &self,
-        BranchConflict { known, received }: BranchConflict,
-        reader: impl HeaderReader,
-    ) -> Result<(), LedgerStop> {
-        let Some(known) = known else {
-            let (parent, certificate) = (&self.get_final_state().header, &received.certificate);
-            return (self.is_next_certified_block(
-                parent,
-                &received.header,
-                Some(certificate),
-                reader,
-            ))
-            .map(drop);
-        };
-        let create_claim = |certified: CertifiedHeader| {
-            FinalityClaim::CertifiedHeader(certified.header, Some(certified.certificate))
-        };
-        self.report_conflict(
-            received.header.epoch,
-            create_claim(known),
-            create_claim(received),
-        )
-    }
-
-    /// Finalizes the blocks of the earliest certificate whose block is valid.
-    pub fn poll_finalization(
-        &mut self,
-        reader: impl HeaderReader,
-    ) -> Result<Option<Finalization>, LedgerStop> {
-        // A certificate that arrived early is compared with the blocks that became final since.
-        while let Some(round) = self.certificates.keys().next().copied()
-            && self.is_settled(round)
-            && let Some(certificate) = self.certificates.remove(&round)
-        {
-            self.add_certificate(certificate, &reader)?;
-        }
-        for (round, certificate) in &self.certificates {
-            self.check_ancestry(certificate)?;
-            let mut blocks = Vec::new();
-            for node in self.tree.walk_ancestry(&certificate.block_id) {
-                let Verdict::Valid(state) = &node.verdict else {
-                    break;
-                };
-                let final_block = FinalBlock {
-                    block: node.block.clone(),
-                    certificate: blocks.is_empty().then(|| certificate.clone()),
-                };
-                blocks.insert(0, (final_block, state.clone()));
-            }
-            if !blocks.is_empty() {
-                let round = *round;
-                self.certificates.remove(&round);
-                return Ok(Some(self.finalize_blocks(blocks)));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Finalizes replayed `blocks`, of which the first is a child of the last final block.
-    pub fn finalize_blocks(&mut self, blocks: Vec<(FinalBlock, ChainState)>) -> Finalization {
-        // The search for abandoned branches walks the ancestry of every block, so it runs once.
-        let (ancestors, last_block) = blocks.split_at(blocks.len().saturating_sub(1));
-        for (_, state) in ancestors {
-            self.tree.advance_final_block(state.clone());
-        }
-        (self.accepted_block_count, self.accepted_bytes) = (0, 0);
-        let abandoned_depths = (last_block.iter())
-            .map(|(_, state)| self.tree.finalize(state.clone()))
-            .filter(|depth| *depth > 0)
-            .collect();
-        Finalization {
-            blocks,
-            abandoned_depths,
-        }
     }
 
     /// Answers the queries that can be answered. `stored_height` is the last final height on disk.
@@ -437,184 +270,7 @@ impl ForkChoice {
         view.parent_view != 0 && header.is_some_and(|header| header.next_epoch.is_some())
     }
 
-    /// Returns, for each block that a query, a certificate or this node's `turn` waits for, the
-    /// absent block that keeps it from a verdict.
-    pub fn list_missing_blocks(&self, turn: Option<&ViewContext>) -> BTreeMap<Hash, Round> {
-        self.list_awaited_blocks(turn)
-            .filter_map(|(block_id, round)| self.tree.find_missing(block_id, round))
-            .collect()
-    }
-
-    /// Returns whether `round` is too far ahead of this producer's view to replay its block.
-    pub fn is_early(&self, round: Round) -> bool {
-        let entered_round = self.get_entered_round();
-        // A node that does not vote enters no view.
-        entered_round > self.get_final_round() && round > entered_round.add_views(1)
-    }
-
-    /// Returns the earliest block worth replaying whose parent is valid.
-    pub fn find_replay_task(&self, turn: Option<&ViewContext>) -> Option<ReplayTask> {
-        let tasks = self.tree.list_replayable().filter_map(|(node, parent)| {
-            let (block_id, round) = (node.block.id(), Round::of_header(&node.block.header));
-            let is_descendant = |id: &Hash| {
-                (self.tree.walk_ancestry(id)).any(|ancestor| ancestor.block.id() == block_id)
-            };
-            let is_speculative =
-                !(node.is_deferred || self.rounds.is_skipped(round) || self.is_early(round));
-            let awaiting_round = match self.list_endorsed_ids(turn).any(|id| is_descendant(&id)) {
-                true => None,
-                false => Some(
-                    (self.list_open_blocks())
-                        .filter_map(|(id, round)| is_descendant(&id).then_some(round))
-                        .max()
-                        .or(is_speculative.then_some(round))?,
-                ),
-            };
-            Some(ReplayTask {
-                block: node.block.clone(),
-                parent: parent.clone(),
-                awaiting_round,
-            })
-        });
-        tasks.min_by_key(|task| Round::of_header(&task.block.header))
-    }
-
-    /// Returns the awaited blocks that an honest producer has replayed. A notarization does not show that.
-    fn list_endorsed_ids(&self, turn: Option<&ViewContext>) -> impl Iterator<Item = Hash> {
-        let queried = (self.queries.iter()).filter_map(|query| match &query.question {
-            QueryKind::Verify(view) => Some(view.parent_id),
-            QueryKind::Certify(_) => None,
-            QueryKind::IsEpochBoundary => Some(query.block_id),
-        });
-        let certified = (self.certificates.values()).map(|certificate| certificate.block_id);
-        queried
-            .chain(certified)
-            .chain(turn.map(|view| view.parent_id))
-    }
-
-    /// Returns the blocks that wait for this node's vote in a view that has not ended or that no leader can skip, with its round.
-    /// The engine does not ask about one whose parent has no verdict, which only its stream or its
-    /// notarization shows.
-    fn list_open_blocks(&self) -> impl Iterator<Item = (Hash, Round)> {
-        let entered_round = self.get_entered_round();
-        let queried = (self.queries.iter())
-            .filter_map(|query| Some((query.block_id, query.round()?)))
-            .filter(move |(_, round)| *round >= entered_round)
-            .chain(self.find_unskippable_block());
-        let streamed = self.rounds.get_streamed_header(entered_round);
-        queried.chain(streamed.map(|header| (header.parent_id, entered_round)))
-    }
-
-    /// Returns the latest notarized block that neither a nullification nor a later certificate has passed.
-    fn find_unskippable_block(&self) -> Option<(Hash, Round)> {
-        let certified_round = self.certificates.keys().next_back().copied();
-        (self.rounds.find_unskippable()).filter(|(_, round)| Some(*round) > certified_round)
-    }
-
-    fn list_awaited_blocks(
-        &self,
-        turn: Option<&ViewContext>,
-    ) -> impl Iterator<Item = (Hash, Round)> {
-        let entered_round = self.get_entered_round();
-        let queried = (self.queries.iter())
-            .map(move |query| (query.block_id, query.round().unwrap_or(entered_round)));
-        let certified =
-            (self.certificates.iter()).map(|(round, certificate)| (certificate.block_id, *round));
-        let parent = turn.map(|view| {
-            let round = Round {
-                epoch: view.epoch,
-                view: view.parent_view,
-            };
-            (view.parent_id, round)
-        });
-        (queried.chain(certified).chain(parent)).chain(self.find_unskippable_block())
-    }
-
     fn get_final_round(&self) -> Round {
         Round::of_header(&self.get_final_state().header)
     }
-
-    /// Returns whether the final chain already determines which block, if any, `round` finalizes.
-    fn is_settled(&self, round: Round) -> bool {
-        round <= self.get_final_round() || round.epoch < self.get_final_state().epoch.epoch
-    }
-
-    fn read_final_header(
-        &self,
-        height: u64,
-        reader: &impl HeaderReader,
-    ) -> Result<Option<Arc<SignedHeader>>, LocalFault> {
-        match self.tree.get_final_header_at(height) {
-            Some(header) => Ok(Some(header.clone())),
-            None => Ok(reader(height)?.map(Arc::new)),
-        }
-    }
-
-    /// Checks that the known blocks that `certificate` covers are valid and can extend the final chain.
-    fn check_ancestry(&self, certificate: &Certificate) -> Result<(), LedgerStop> {
-        let final_id = self.get_final_state().header.id();
-        if excludes_block(certificate, self.get_final_round(), final_id) {
-            let claim = FinalityClaim::Certificate(certificate.clone());
-            return Err(self.create_conflict(claim).into());
-        }
-        for TreeNode { block, verdict, .. } in self.tree.walk_ancestry(&certificate.block_id) {
-            let parent_round = Round {
-                epoch: block.header.epoch,
-                view: block.header.parent_view,
-            };
-            if parent_round <= self.get_final_round() && block.header.parent_id != final_id {
-                let claim =
-                    FinalityClaim::CertifiedHeader(block.header.clone(), Some(certificate.clone()));
-                return Err(self.create_conflict(claim).into());
-            }
-            if let Verdict::Invalid(reason) = verdict {
-                let parent = self.get_state(&block.header.parent_id);
-                return Err(create_divergence(
-                    block,
-                    parent.expect("a block with a verdict has a valid parent"),
-                    Some(certificate),
-                    reason.clone(),
-                ));
-            }
-        }
-        Ok(())
-    }
-
-    /// Stops the ledger, unless the voters of `epoch` have been replaced: their keys may have been
-    /// retired because they leaked.
-    fn report_conflict(
-        &self,
-        epoch: u64,
-        known: FinalityClaim,
-        received: FinalityClaim,
-    ) -> Result<(), LedgerStop> {
-        let conflict = Conflict::new(known, received);
-        if epoch >= self.get_final_round().epoch {
-            return Err(conflict.into());
-        }
-        error!("{conflict}; ignored because epoch {epoch} has ended");
-        Ok(())
-    }
-
-    fn create_conflict(&self, received: FinalityClaim) -> Box<Conflict> {
-        let known = FinalityClaim::FinalHeader(self.get_final_state().header.clone());
-        Conflict::new(known, received)
-    }
-}
-
-pub(super) fn create_divergence(
-    block: &Block,
-    parent: &ChainState,
-    certificate: Option<&Certificate>,
-    reason: String,
-) -> LedgerStop {
-    let block = FinalBlock {
-        block: block.clone(),
-        certificate: certificate.cloned(),
-    };
-    LedgerStop::Diverged(Box::new(Divergence {
-        block,
-        parent: parent.clone(),
-        reason,
-    }))
 }

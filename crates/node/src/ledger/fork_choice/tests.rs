@@ -1,8 +1,9 @@
 use meterchain_testkit::TestChain;
-use meterchain_types::{Rules, get_block_time_us};
+use meterchain_types::{FinalBlock, Rules, get_block_time_us};
 use tokio::sync::oneshot;
 
 use super::*;
+use crate::ledger::LedgerStop;
 use crate::mailbox::QueryKind;
 
 type Branch = Vec<(FinalBlock, ChainState)>;

@@ -14,9 +14,10 @@ use tracing::{debug, warn};
 
 use super::BuildPlan;
 use super::tickets::TicketSettler;
+use crate::cancellation::ViewTracker;
 use crate::forwarding::TransactionSource;
+use crate::ledger::LedgerServices;
 use crate::ledger::fork_choice::ForkChoice;
-use crate::ledger::{LedgerServices, ViewTracker};
 use crate::peers::Mesh;
 use crate::stream::{StreamFeedback, StreamPublisher, StreamSender, sum_bills_us};
 use crate::timer::{TimerSource, Uptime};

@@ -21,15 +21,16 @@ use meterchain_types::{
 use parking_lot::Mutex;
 
 use self::chunk::{MaskedEntry, Predictor, decode_chunk};
-pub(super) use self::index_digest::{IndexDigests, PackIndex};
-pub(super) use self::index_writer::append_tags;
 use self::verification::VerifiedContent;
-pub(super) use self::writer::{PackWriter, write_pack};
 use super::block_index::compute_key;
 use super::error::{HistoryError, Result};
-use super::read::StoredTransaction;
 use super::record::{RecordFile, RecordLocation};
+use super::stored_transaction::StoredTransaction;
 use super::totals::BlockTotals;
+
+pub(super) use self::index_digest::{IndexDigests, PackIndex};
+pub(super) use self::index_writer::append_tags;
+pub(super) use self::writer::{PackWriter, write_pack};
 
 const BUCKET_BITS: u32 = 10;
 const BUCKET_COUNT: u32 = 1 << BUCKET_BITS;
