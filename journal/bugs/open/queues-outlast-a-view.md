@@ -1,28 +1,36 @@
-# On links of 1 Mbit/s, the queues that one large block leaves can cancel a later draw
+# After a link has fallen to 1 Mbit/s, the queues of the first large block can cancel a later draw
 
-Status: open. The link has a hundredth of the minimum hardware's bandwidth.
+Status: open. The link has a hundredth of the minimum hardware's bandwidth. A link that is as slow when it is probed no longer shows the bug.
 
-**Symptom.** In the simulation, with four producers at 1 Mbit/s of which one is distant, and flips whose loss emits 240 KB, four runs cancelled 3 losses and 5 wins
-in all. At 2 Mbit/s, six runs cancelled none.
+**Symptom.** In the simulation, four producers of which one is distant fall to 1 Mbit/s after their start, and flips whose loss emits 240 KB follow. One of eight runs
+cancelled a loss and two wins.
 
-**Cause.** Such a block occupies links for longer than its view, since unacknowledged datagrams are repeated over TCP and lagging voters fetch it as well. Two effects were seen:
+**Cause.** Datagrams enter the uplink unpaced, so such a block occupies links for longer than its view. Two effects were seen:
 
 - A producer whose uplink still has that queue does not know that its votes are late. It executes and streams a block for a view that the others have already decided to skip.
 - A voter whose downlink still has it sees the next leader as silent.
 
 Neither followed from the outcome of the draw that it cancelled.
 
-**Tried.** Each row sums seeds 1 to 8 of the test, with 128 flips. Neither change was kept.
+**Tried.** Each row sums seeds 1 to 8, with 128 flips, on links that are slow from the start. Only E was kept.
 
 | Change | Cancelled losses; wins | Seeds that fail |
 |---|---|---|
 | None | 14; 12 | 6 |
 | A: a leader's silence counts only after a quorum has been reachable for a slot | 5; 11 | 5 |
 | B: a leader executes only after a quorum has answered its announcement, and voters that will skip it do not answer | 7; 3 | 4 |
-| Both | 2; 2 | 3 |
+| A and B | 2; 2 | 3 |
+| C: no datagrams at all | 0; 0 | 0 |
+| D: a message that is larger than what the uplink has lately carried in 200 ms takes TCP | Not counted | At least 2 did not recover within 90 s |
+| **E: a probe fails if its shards arrive over 4 ms apart, so the path stays on TCP** | **0; 0** | **0** |
+| E at 2.8 Mbit/s, where most probes pass | 0; 0 | 0 |
+| E, if the links slow down after their probes | 1; 2 | 1 |
 
-B delays every block by a round trip, and A every failover that follows a pause. Both leave the cause: datagrams enter the uplink unpaced, so that its statuses wait
-for up to 7 s. [The guarantee](../../../docs/reference/guarantees.md#what-a-draw-withstands) assumes at most 0.3 s, and no timeout can tell such a queue from a failure.
-A deferred draw does not depend on it.
+A delays every failover that follows a pause, and B every block by a round trip. C showed that congestion control is the cure, but packet loss then doubles the latency between regions.
+Under D, a distant voter got the same chunk three times, probably because the seal overtook it as a datagram and caused repairs. D could also keep a fast link on TCP for good, since only datagrams prove a rate.
 
-**Test.** `known_issue_large_receipt_for_a_distant_producer_cancels_no_draw_at_1_mbit`.
+**Why the rest stays.** Pacing needs a rate. A sender that has measured a fast link cannot know that it has slowed down until a burst is late, and a slow start for each burst would cost every block several round trips.
+A shaper that lets 3 KB pass at once would hide from the probe in the same way; that was not run. After the first late burst, the probes fail and the path stays on TCP.
+[The guarantee](../../../docs/reference/guarantees.md#what-a-draw-withstands) assumes that no queue holds packets for over 0.3 s. A deferred draw does not depend on that.
+
+**Test.** `known_issue_first_large_receipt_after_a_fall_to_1_mbit_cancels_no_draw`.

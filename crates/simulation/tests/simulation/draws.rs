@@ -2,6 +2,7 @@
 
 use meterchain_simulation::Fault::{self, *};
 use meterchain_simulation::{LosingPath, Scenario};
+use rayon::prelude::*;
 
 use crate::{assert_reached, run_checked};
 
@@ -111,23 +112,35 @@ fn large_receipt_in_datagrams_cancels_no_draw() {
 }
 
 /// The datagrams for the one distant producer enter the uplink ahead of the TCP segments for the near ones.
-fn check_draws_beside_a_distant_producer(kbit_per_second: u64, seed: u64) {
+fn check_draws_beside_a_distant_producer(kbit_per_second: u64, start_ms: u64, seed: u64) {
     let flip = Flip(LosingPath::with_events(240_000));
-    let mut scenario = create_scenario(&[SlowLink { kbit_per_second }], &[flip], 12_000);
+    let mut scenario = create_scenario(&[], &[flip], 12_000);
+    let link = SlowLink { kbit_per_second };
+    scenario.add_fault(start_ms, scenario.duration_ms - start_ms, 0..4, link);
     scenario.add_fault(0, scenario.duration_ms, [3], FixedDelay { delay_ms: 60 });
     check_draws(&Scenario { seed, ..scenario });
 }
 
 #[test]
 fn large_receipt_for_a_distant_producer_cancels_no_draw() {
-    check_draws_beside_a_distant_producer(3_000, 1);
+    check_draws_beside_a_distant_producer(3_000, 0, 1);
 }
 
-/// About three seeds in four fail.
+#[test]
+fn large_receipt_for_a_distant_producer_cancels_no_draw_at_1_mbit() {
+    (1..=8)
+        .into_par_iter()
+        .for_each(|seed| check_draws_beside_a_distant_producer(1_000, 0, seed));
+}
+
+/// The links slow down after their probes have passed. About one seed in eight fails.
 #[test]
 #[should_panic(expected = "cancelled draws")]
-fn known_issue_large_receipt_for_a_distant_producer_cancels_no_draw_at_1_mbit() {
-    (1..=8).for_each(|seed| check_draws_beside_a_distant_producer(1_000, seed));
+fn known_issue_first_large_receipt_after_a_fall_to_1_mbit_cancels_no_draw() {
+    (1..=40)
+        .into_par_iter()
+        .panic_fuse()
+        .for_each(|seed| check_draws_beside_a_distant_producer(1_000, 2_500, seed));
 }
 
 #[test]

@@ -19,7 +19,7 @@ mod wire;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -59,6 +59,9 @@ const MAX_CODED_MESSAGE_BYTES: usize = WINDOW_BYTES / 4;
 const PROBE_CHANNEL: u8 = u8::MAX;
 /// Two full shards show that the path carries large datagrams, and build the codec's tables.
 static PROBE: [u8; 2 * MAX_SHARD_BYTES] = [0; _];
+/// A probe's shards leave together, so the slowest link spaces them: by this much at 2.7 Mbit/s. A slower
+/// path needs the congestion control of TCP, since one large receipt would leave a queue of seconds.
+const MAX_PROBE_SPACING: Duration = Duration::from_millis(4);
 
 const fn count_ticks(duration: Duration) -> u64 {
     duration.as_millis().div_ceil(TICK.as_millis()) as u64
@@ -95,6 +98,8 @@ struct Link {
     /// Where datagrams go: a result of resolving the peer's address, or else the source of its own.
     socket_address: Option<SocketAddr>,
     probe_count: usize,
+    /// The id of the peer's last probe, and when its first shard arrived.
+    probe_arrival: (u64, SystemTime),
     round_trip: Duration,
     /// The last tick at which the peer counts as near, whatever its round trip.
     near_until_tick: u64,
@@ -118,6 +123,14 @@ impl Link {
             self.near_until_tick = tick + NEAR_LIFETIME_TICKS;
         }
         (self.round_trip, self.is_distant) = (round_trip, tick > self.near_until_tick);
+    }
+
+    /// Returns whether a shard of the peer's probe `id` has arrived too long after the first.
+    fn record_probe_shard(&mut self, id: u64, time: SystemTime) -> bool {
+        if self.probe_arrival.0 != id {
+            self.probe_arrival = (id, time);
+        }
+        time > self.probe_arrival.1 + MAX_PROBE_SPACING
     }
 
     fn is_announced(&self, tick: u64) -> bool {
@@ -182,7 +195,7 @@ impl Links {
             let poll_keepalives = move |byte_count| transmitter.poll_keepalives(byte_count);
             let transmitting = transmit_datagrams(socket.clone(), queue, poll_keepalives);
             context.child("transmitter").spawn(|_| transmitting);
-            (context.child("receiver")).spawn(|_| receiver.receive_datagrams(socket));
+            (context.child("receiver")).spawn(|clock| receiver.receive_datagrams(clock, socket));
         }
         links
     }
@@ -199,6 +212,7 @@ impl Links {
                     peer,
                     socket_address: None,
                     probe_count: 0,
+                    probe_arrival: (0, SystemTime::UNIX_EPOCH),
                     round_trip: Duration::ZERO,
                     near_until_tick: 0,
                     is_distant: false,
@@ -264,7 +278,7 @@ impl Links {
                 (link.near_peers, link.announcement_tick) = (near_peers, tick);
                 if (link.session.as_ref()).is_none_or(|session| session.peer_secret != secret) {
                     link.session = Some(Arc::new(Session::new(&link.own_secret, secret)));
-                    link.inbox = Inbox::default();
+                    (link.inbox, link.probe_arrival.0) = (Inbox::default(), 0);
                     link.outbox.reset_breaker();
                 }
             }
@@ -382,17 +396,22 @@ impl Links {
         self.transmissions.send(transmission).ok()
     }
 
-    async fn receive_datagrams(self, socket: Arc<dyn DatagramSocket>) {
+    async fn receive_datagrams(self, clock: impl Clock, socket: Arc<dyn DatagramSocket>) {
         let mut buffer = Vec::new();
         loop {
             let (source, datagram_bytes) = socket.receive_datagrams(&mut buffer).await;
             for datagram in buffer.chunks_mut(datagram_bytes.max(1)) {
-                self.handle_datagram(source, datagram);
+                self.handle_datagram(source, datagram, &clock);
             }
         }
     }
 
-    fn handle_datagram(&self, source: SocketAddr, datagram: &mut [u8]) -> Option<()> {
+    fn handle_datagram(
+        &self,
+        source: SocketAddr,
+        datagram: &mut [u8],
+        clock: &impl Clock,
+    ) -> Option<()> {
         let mut guard = self.state.lock();
         let (tick, state) = (guard.tick, &mut *guard);
         let link = state.links.values_mut().find(|link| {
@@ -420,6 +439,12 @@ impl Links {
                 let layout = (message_bytes <= MAX_CODED_MESSAGE_BYTES)
                     .then(|| Layout::new(message_bytes))?;
                 self.host.record_shard(&link.peer.key);
+                if channel == PROBE_CHANNEL
+                    && id != 0
+                    && link.record_probe_shard(id, clock.current())
+                {
+                    return None;
+                }
                 let shards = link.inbox.add_shard(id, layout, index.into(), contents)?;
                 if link.peer.address.is_none() || link.socket_address.is_none() {
                     link.socket_address = Some(source);
