@@ -1,7 +1,7 @@
 //! Refuses what blocks would not take within a few seconds.
 //!
-//! Nothing is refused until transactions are *late*: three blocks have passed them over, and no missed
-//! slots explain the backlog. Their senders then get a *window*, a multiple of what recent blocks
+//! Nothing is refused until transactions are *late*: three to seven blocks have passed them over, fewer
+//! the more the arrivals exceed what blocks usually take, and no missed slots explain the backlog. Their senders then get a *window*, a multiple of what recent blocks
 //! took from them. If many senders are late, the whole pool gets one too, of
 //! which a sender may fill less the more it has sent lately.
 
@@ -14,7 +14,7 @@ use ahash::HashMap;
 use meterchain_types::timing::SLOT;
 use meterchain_types::{Name, Refusal};
 
-/// A transaction is late if the block this many slots after its first possible one lacks it.
+/// A transaction is overdue if the block this many slots after its first possible one lacks it.
 const LATE_SLOT_COUNT: u64 = 2;
 /// A sender may have this many blocks of service pending, besides those that are not final yet.
 const SENDER_WINDOW_BLOCKS: u64 = 2;
@@ -40,8 +40,8 @@ const MAX_LATE_FACTOR: f64 = 3.0;
 const USAGE_PERIOD_SLOTS: u64 = 8;
 /// A window ends after this many blocks without a sign of overload.
 const WINDOW_LIFETIME_BLOCKS: u8 = 8;
-/// While the backlog shrinks, a transaction is late only this many slots later.
-const SHRINKING_SLOT_COUNT: u64 = 4;
+/// The blocks that a new transaction may be expected to wait for before the pending ones are late.
+const MAX_WAIT_BLOCKS: u64 = 7;
 /// A missed slot explains a backlog of this many blocks, since the next ones are small and
 /// players move between nodes.
 const BLOCKS_PER_MISSED_SLOT: f64 = 2.0;
@@ -69,6 +69,38 @@ impl Window {
     }
 }
 
+/// Compares the arrivals with what blocks usually take. A few small blocks leave a backlog like a
+/// flood does, but only a flood raises the arrivals.
+#[derive(Default)]
+struct Load {
+    /// The first slot of the `arrival_count` transactions that are not in the mean yet.
+    arrival_slot: u64,
+    arrival_count: u64,
+    /// Short means, so that a flood shows within two slots.
+    arrivals_per_slot: f64,
+    /// Long means, so that a few small blocks hardly lower it.
+    inclusions_per_block: f64,
+}
+
+impl Load {
+    fn advance_arrival_slot(&mut self, slot: u64) {
+        if slot > self.arrival_slot {
+            let slot_count = (slot - std::mem::replace(&mut self.arrival_slot, slot)) as f64;
+            let count_per_slot = std::mem::take(&mut self.arrival_count) as f64 / slot_count;
+            self.arrivals_per_slot = self.arrivals_per_slot.midpoint(count_per_slot);
+        }
+    }
+
+    /// Takes a final block's count. Returns the age in blocks of the oldest transaction at which a
+    /// new one would wait for [`MAX_WAIT_BLOCKS`].
+    fn record_block(&mut self, included_count: f64) -> u64 {
+        self.inclusions_per_block += (included_count - self.inclusions_per_block) / 16.0;
+        let service = included_count.max(self.inclusions_per_block);
+        let share = (service / self.arrivals_per_slot.max(1.0)).min(1.0);
+        (MAX_WAIT_BLOCKS as f64 * share) as u64
+    }
+}
+
 /// An entry of the pool that a final block has included.
 #[derive(Clone, Copy)]
 pub(crate) struct Inclusion {
@@ -92,8 +124,9 @@ pub(crate) struct AdmissionControl {
     spare_block_count: u64,
     /// The pending transactions after the last block.
     pool_count: u64,
-    /// Whether they were fewer than after the block before, without any window.
-    is_shrinking: bool,
+    load: Load,
+    /// The slots between overdue and late.
+    grace_slots: u64,
     senders: HashMap<Name, Window>,
     pool: Window,
     /// The admissions under the pool's window, in this period and the previous one.
@@ -119,6 +152,12 @@ impl AdmissionControl {
 
     pub fn set_clock_slot(&mut self, slot: u64) {
         self.clock_slot = slot;
+        self.load.advance_arrival_slot(self.get_first_slot());
+    }
+
+    /// Counts a new entry of the pool, from a client or another node.
+    pub fn record_arrival(&mut self) {
+        self.load.arrival_count += 1;
     }
 
     pub fn set_path_delay(&mut self, round_trip: Duration) {
@@ -138,8 +177,7 @@ impl AdmissionControl {
 
     /// Returns whether a transaction with `first_slot` is late if the last final block lacks it.
     pub fn is_late(&self, first_slot: u64) -> bool {
-        let shrinking_slots = SHRINKING_SLOT_COUNT * u64::from(self.is_shrinking);
-        self.pool_count as f64 >= self.pause_count && self.is_overdue(first_slot + shrinking_slots)
+        self.pool_count as f64 >= self.pause_count && self.is_overdue(first_slot + self.grace_slots)
     }
 
     /// Returns the blocks that a pending transaction waits for on an idle chain.
@@ -268,10 +306,17 @@ impl AdmissionControl {
             self.usage_counts[1] = std::mem::take(&mut self.usage_counts[0]);
         }
         self.final_slot = slot;
+        self.load.advance_arrival_slot(self.get_first_slot());
     }
 
-    /// Takes the same two values after that block. [`Self::update_windows`] must follow.
-    pub fn record_pool(&mut self, pool_count: u64, oldest_slot: Option<u64>) {
+    /// Takes the same two values after that block, and how many transactions it included.
+    /// [`Self::update_windows`] must follow.
+    pub fn record_pool(
+        &mut self,
+        pool_count: u64,
+        oldest_slot: Option<u64>,
+        included_count: usize,
+    ) {
         self.spare_block_count =
             match oldest_slot.is_some_and(|slot| slot + self.path_slots < self.final_slot) {
                 true => 0,
@@ -280,8 +325,13 @@ impl AdmissionControl {
         if self.spare_block_count >= SPARE_BLOCK_COUNT {
             self.senders.clear();
         }
-        let previous_count = std::mem::replace(&mut self.pool_count, pool_count);
-        self.is_shrinking = pool_count < previous_count && !self.has_windows();
+        self.pool_count = pool_count;
+        let late_block_count = self.load.record_block(included_count as f64);
+        // A window hides the arrivals that it refuses.
+        self.grace_slots = match self.has_windows() {
+            true => 0,
+            false => late_block_count.saturating_sub(LATE_SLOT_COUNT + 1),
+        };
     }
 
     /// Takes what the last final block included, and the sender of each late transaction that it left.

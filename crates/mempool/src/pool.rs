@@ -99,6 +99,7 @@ impl Pool {
         if lane == Lane::Uncharged {
             self.ledger.record_admission(transaction);
         }
+        self.control.record_arrival();
         self.entries.insert(entry, lane, limits.sponsored_us);
     }
 
@@ -119,8 +120,11 @@ impl Pool {
 
     /// Takes the entries that the final block has removed.
     pub fn update_windows(&mut self, inclusions: &[Inclusion]) {
-        self.control
-            .record_pool(self.get_pending_count(), self.find_oldest_slot());
+        self.control.record_pool(
+            self.get_pending_count(),
+            self.find_oldest_slot(),
+            inclusions.len(),
+        );
         let entries = self.entries.get_lane(Lane::Light).values();
         let late_entries = entries.take_while(|entry| self.control.is_late(entry.first_slot));
         let late_senders = Vec::from_iter(late_entries.map(|entry| entry.sender));

@@ -33,6 +33,7 @@ struct Model {
     slow_count: usize,
     /// Whether blocks take the newest of equal transactions, as when their budget is released gradually.
     prefers_newest: bool,
+    block_capacity: usize,
 }
 
 fn sample_zipf(rng: &mut ChaCha8Rng) -> u32 {
@@ -55,6 +56,7 @@ impl Model {
             slow_indexes: 0..0,
             slow_count: 0,
             prefers_newest: false,
+            block_capacity: BLOCK_CAPACITY,
         }
     }
 
@@ -86,6 +88,7 @@ impl Model {
             {
                 self.control
                     .record_admission(sender, *sender_count, pool_count);
+                self.control.record_arrival();
                 *sender_count += 1;
                 self.pending.push((sender, self.records.len()));
             }
@@ -105,7 +108,7 @@ impl Model {
             let (record, rank) = (&self.records[*index], ranks.entry(*sender).or_default());
             *rank += 1;
             let is_first =
-                order.len() < BLOCK_CAPACITY / 3 && self.control.is_overdue(record.first_slot);
+                order.len() < self.block_capacity / 3 && self.control.is_overdue(record.first_slot);
             let is_slow = self.slow_indexes.contains(&record.sender_index);
             slow_count += usize::from(is_slow);
             if !is_slow || slow_count <= self.slow_count {
@@ -115,7 +118,7 @@ impl Model {
             }
         }
         order.sort_unstable();
-        for (.., index) in order.into_iter().take(BLOCK_CAPACITY) {
+        for (.., index) in order.into_iter().take(self.block_capacity) {
             self.records[index].included_slot = Some(self.slot);
         }
         (self.control).advance_slot(
@@ -144,8 +147,11 @@ impl Model {
                 cpu_us,
             }
         }));
-        self.control
-            .record_pool(self.pending.len() as u64, self.find_oldest_slot());
+        self.control.record_pool(
+            self.pending.len() as u64,
+            self.find_oldest_slot(),
+            inclusions.len(),
+        );
         let late = (self.pending.iter())
             .filter(|(_, index)| self.control.is_late(self.records[*index].first_slot));
         let late_senders = Vec::from_iter(late.map(|(sender, _)| *sender));
@@ -237,6 +243,37 @@ fn backlog_of_a_pause_is_no_overload() {
             );
         }
     }
+}
+
+/// Slow leaders miss no slot, but build small blocks.
+#[test]
+fn backlog_of_a_few_small_blocks_is_no_overload() {
+    let mut refused_counts = Vec::new();
+    for (block_count, size_percent) in [(2, 5), (3, 5), (3, 25), (5, 30), (8, 45)] {
+        let mut model = Model::new();
+        model.run_slots(60, 60, sample_zipf);
+        model.block_capacity = BLOCK_CAPACITY * size_percent / 100;
+        model.run_slots(block_count, 60, sample_zipf);
+        model.block_capacity = BLOCK_CAPACITY;
+        model.run_slots(30, 60, sample_zipf);
+        refused_counts.push(model.summarize_records(0..u64::MAX, 0..u32::MAX).0);
+    }
+    assert_eq!(refused_counts, [0; 5]);
+}
+
+#[test]
+fn waits_stay_short_after_a_long_run_whether_the_load_rises_or_the_capacity_falls() {
+    let cases = [(120, 100), (150, 100), (200, 100), (90, 60), (90, 45)];
+    let max_waits = cases.map(|(load_percent, size_percent)| {
+        let mut model = Model::new();
+        model.run_slots(60, 90, sample_zipf);
+        model.block_capacity = BLOCK_CAPACITY * size_percent / 100;
+        model.run_slots(60, load_percent, sample_zipf);
+        model.run_slots(20, 0, sample_zipf);
+        assert!(model.pending.is_empty());
+        model.summarize_records(0..u64::MAX, 0..u32::MAX).1
+    });
+    assert!(max_waits.iter().all(|wait| *wait <= 10), "{max_waits:?}");
 }
 
 /// The slots are those that the loss of one of four regions cost at 77% of the remaining capacity.
