@@ -1,4 +1,8 @@
-"""Calls, sessions, sponsors and reads on a healthy chain."""
+"""Calls, sessions, sponsors and reads on a healthy chain.
+
+Cases that expect a refusal use the follower. A busy gateway may close a socket, and the client then
+rightly waits for the expiry.
+"""
 
 import asyncio
 from pathlib import Path
@@ -43,7 +47,7 @@ async def test_concurrent_identical_calls_each_run(case: Case) -> None:
 
 
 async def test_session_signs_only_its_calls_until_it_is_removed(case: Case) -> None:
-    client = await case.start_client()
+    client = await case.start_client(await case.start_proxy())
     key = await client.run("create_session", account=case.player, calls=["probe:set_score"])
     score = case.create_request(case.create_score(1, 1))
     await client.run("send", **score, keys=[key])
@@ -66,7 +70,7 @@ async def test_sponsor_pays_for_a_session_and_its_calls(case: Case) -> None:
 
 
 async def test_call_of_a_changed_action_does_not_run(case: Case) -> None:
-    client = await case.start_client()
+    client = await case.start_client(await case.start_proxy())
     request = case.create_request(case.create_score(1, 1) | {"contract": "changed"})
     assert (await client.expect_error("send", **request)).code == "abi_mismatch"
     assert (await client.expect_error("send", **request, max_cpu_us=10_000)).code == "abi_mismatch"
