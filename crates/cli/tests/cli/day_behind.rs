@@ -40,6 +40,17 @@ fn sync_generated_day(block_count: u64) {
             .ok()
             .and_then(|status| status["final_height"].as_u64())
     };
+    // p0 answers only after it has replayed the whole chain, which can exceed one timeout.
+    let count_checkpoints = || {
+        let log = devnet.read_file("net/nodes/p0/node.log");
+        log.matches("replayed final blocks").count()
+    };
+    while get_height("p0").is_none() {
+        let previous_count = count_checkpoints();
+        wait_until("the replay of p0 makes progress", || {
+            get_height("p0").is_some() || count_checkpoints() > previous_count
+        });
+    }
     let mut lowest_height = None;
     while lowest_height <= Some(block_count) {
         let previous_height = lowest_height;

@@ -122,18 +122,14 @@ fn two_thin_uplinks_of_seven_keep_the_99th_percentile_within_750_ms_after_their_
 #[test]
 #[ignore = "takes several minutes"]
 fn one_or_six_degraded_producers_of_21_keep_the_99th_percentile_within_650_or_750_ms() {
-    let results = [(1, 650), (6, 750)].map(|(count, limit_ms)| {
-        (
-            measure_degradations((21, count), 0..90_000, &DEGRADATIONS),
-            limit_ms,
-        )
-    });
-    for (results, limit_ms) in results {
+    let cases = [(1, 650), (6, 750)];
+    cases.into_par_iter().for_each(|(count, limit_ms)| {
+        let results = measure_degradations((21, count), 0..90_000, &DEGRADATIONS);
         assert!(
             results.iter().all(|(_, p99)| *p99 <= limit_ms),
             "{results:?}"
         );
-    }
+    });
 }
 
 #[test]
