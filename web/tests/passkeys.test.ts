@@ -137,7 +137,7 @@ test("a player signs up, adds a second device, and removes the first after losin
   await expectText(getRows(laptop.page, "Keys").first()).toContain("passkey full");
 });
 
-test("a player who has lost every device recovers the account with a link, which works once", async () => {
+test("a player who has lost every device recovers the account with a link, which expires and works once", async () => {
   const url = `${await startService()}/game`;
   const phone = await openDevice(url);
   await signUp(phone.page, "bob");
@@ -145,8 +145,21 @@ test("a player who has lost every device recovers the account with a link, which
   await expectText(getField(phone.page, "Items")).toBe("5");
   const lostKeys = await listPasskeys("bob");
 
-  const output = await devnet.runCommand(`account recover bob --link ${url} --sender player2`);
-  const link = /http\S+#recover=\S+/.exec(output)?.[0] ?? "";
+  async function createLink(options = "") {
+    const output = await devnet.runCommand(`account recover bob --link ${url} --sender player2${options}`);
+    return /http\S+#recover=\S+/.exec(output)?.[0] ?? "";
+  }
+  const late = await openDevice(await createLink(" --expires 1s"));
+  await expect
+    .poll(async () => {
+      const { keys, slot } = await client.getAccount("bob");
+      return keys.every(({ scope }) => scope !== "full" && scope.session.expiry_slot < slot);
+    })
+    .toBe(true);
+  await clickButton(late.page, "Create a new passkey");
+  await expectText(late.page.getByRole("alert")).toContain("has expired");
+
+  const link = await createLink();
   const { page } = await openDevice(link);
   await clickButton(page, "Create a new passkey");
   await expectText(getField(page, "Items")).toBe("5");

@@ -1,9 +1,10 @@
 //! Measures what scheduled calls cost to schedule, to wait for and to run, without signature checks.
 //!
-//! `cargo run --release -p meterchain-chain --example scheduled_cost -- CALL_COUNT THREADS [CONTRACT_COUNT]`
+//! `cargo run --release -p meterchain-chain --example scheduled_cost -- CALL_COUNT THREADS [CONTRACT_COUNT [MINIMAL_LEADER_COUNT]]`
 //!
 //! Players schedule `CALL_COUNT` calls for one slot, in `CONTRACT_COUNT` contracts. Empty blocks then
 //! precede that slot, and further ones run the calls. Every block is built, then replayed to the same root.
+//! `MINIMAL_LEADER_COUNT` of every 21 leaders run only the mandatory share.
 
 use std::time::{Duration, Instant};
 
@@ -17,6 +18,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const PLAYER_COUNT: u64 = 10_000;
 const BLOCK_LENGTH: usize = 10_000;
+const LEADER_COUNT: u64 = 21;
 const EMPTY_BLOCK_COUNT: usize = 200;
 
 /// A producer, and a validator with a state of its own.
@@ -25,13 +27,18 @@ struct Network {
     validator: (Chain, ChainState),
     /// Of building and of replaying.
     elapsed: [Duration; 2],
+    minimal_leader_count: u64,
 }
 
 impl Network {
     /// Returns the number of the block's entries.
     fn append_block(&mut self, transactions: &[SignedTransaction]) -> usize {
         let start = Instant::now();
-        let (block, head) = self.producer.build_block(transactions);
+        let is_minimal = self.producer.next_slot % LEADER_COUNT < self.minimal_leader_count;
+        let (block, head) = match is_minimal && transactions.is_empty() {
+            true => self.producer.start_block().seal().unwrap(),
+            false => self.producer.build_block(transactions),
+        };
         self.elapsed[0] += start.elapsed();
         (self.producer.head, self.producer.next_slot) = (head, block.header.slot + 1);
         let (start, (chain, parent)) = (Instant::now(), &mut self.validator);
@@ -52,6 +59,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let call_count: u64 = arguments.next().ok_or("expected CALL_COUNT")?.parse()?;
     let thread_count = arguments.next().ok_or("expected THREADS")?.parse()?;
     let contract_count = arguments.next().map_or(Ok(1), |text| text.parse())?;
+    let minimal_leader_count = arguments.next().map_or(Ok(0), |text| text.parse())?;
 
     let mut genesis = Genesis {
         parameters: Parameters::default(),
@@ -68,6 +76,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         producer,
         validator: (validator.chain, validator.head),
         elapsed: Default::default(),
+        minimal_leader_count,
     };
     let append_empty_blocks = |network: &mut Network, subject| {
         (0..EMPTY_BLOCK_COUNT).for_each(|_| assert_eq!(network.append_block(&[]), 0));
@@ -97,5 +106,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         run_count += network.append_block(&[]);
     }
     network.print_times("scheduled call", run_count);
+    println!("blocks: {}", network.producer.next_slot - due_slot);
     Ok(())
 }

@@ -71,9 +71,9 @@ pub fn validate_keys(
             return Err(InvalidKeys::DuplicateKey { public_key });
         }
         // Such a key could add a full key.
-        if key
-            .get_calls()
-            .is_some_and(|calls| calls.names_contract(&Name::SYSTEM))
+        // The operator gets no recovery key, because nobody could replace an expired one.
+        if (key.get_calls()).is_some_and(|calls| calls.names_contract(&Name::SYSTEM))
+            && (!key.is_recovery() || *account == Name::OPERATOR)
         {
             return Err(InvalidKeys::SystemSession { public_key });
         }
@@ -85,7 +85,8 @@ pub fn validate_keys(
         .iter()
         .filter(|key| key.scope == KeyScope::Full)
         .count();
-    if !(1..=full_key_count.min(MAX_AUTHORIZATIONS)).contains(&threshold.into()) {
+    let signer_count = full_key_count.max(keys.iter().any(AccountKey::is_recovery).into());
+    if !(1..=signer_count.min(MAX_AUTHORIZATIONS)).contains(&threshold.into()) {
         return Err(InvalidKeys::InvalidThreshold {
             threshold,
             full_key_count,

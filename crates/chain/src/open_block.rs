@@ -25,6 +25,7 @@ use crate::error::find_differing_field;
 use crate::execution::Environment;
 use crate::execution::check_draw_entry;
 use crate::executor::MAX_RUN_AHEAD;
+use crate::key_holders::backfill_key_index;
 use crate::scheduled::DueCalls;
 use crate::ticket_queue::TicketQueue;
 use crate::versioned_map::{Position, Reader};
@@ -355,6 +356,12 @@ impl OpenBlock {
             scheduled_epoch.filter(|config| config.activation_height <= height.saturating_add(1));
         if self.shared.rules.has_deferred_draws {
             let writes = self.tickets.finish_block(&state, seed, &mut next_epoch)?;
+            if !writes.is_empty() {
+                state = state.apply(writes, &workers)?;
+            }
+        }
+        if self.shared.rules.has_key_index {
+            let writes = backfill_key_index(parent, &state)?;
             if !writes.is_empty() {
                 state = state.apply(writes, &workers)?;
             }

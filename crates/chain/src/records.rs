@@ -7,9 +7,9 @@ use meterchain_types::state_key::{
     ACCOUNT_PREFIX, CONTRACT_PREFIX, OWED_CALL_PREFIX, STORAGE_USAGE_PREFIX, with_name_key,
 };
 use meterchain_types::{
-    Account, AccountRevision, CallId, ChangeSlots, ContractRecord, ContractVersion, EpochConfig,
-    Hash, LocalFault, MissedTurns, Name, OwedCall, OwedCallDigest, TransactionId, UsageWindow,
-    decode, state_key,
+    Account, AccountRevision, BlockHeader, CallId, ChangeSlots, ContractRecord, ContractVersion,
+    EpochConfig, Hash, LocalFault, MissedTurns, Name, OwedCall, OwedCallDigest, TransactionId,
+    UsageWindow, decode, state_key,
 };
 
 /// What a row counts against the storage quota in addition to its key and value.
@@ -356,4 +356,12 @@ pub fn compute_code_bytes(code: &[u8]) -> u32 {
     u32::try_from(code.len())
         .unwrap_or(u32::MAX)
         .saturating_add(CODE_OVERHEAD_BYTES)
+}
+
+/// Returns whether the index of keys in `state`, which follows `header`, has all accounts.
+pub fn is_key_index_complete(
+    header: &BlockHeader,
+    state: &impl StateReader,
+) -> Result<bool, LocalFault> {
+    Ok(header.get_rules()?.has_key_index && state.get(state_key::KEY_INDEX_CURSOR)?.is_none())
 }

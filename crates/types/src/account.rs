@@ -104,6 +104,18 @@ impl AccountKey {
         }
     }
 
+    /// Returns `public_key` as a recovery key: a session key that can only replace the account's keys.
+    pub fn recovery(public_key: impl Into<PlayerKey>, expiry_slot: u64) -> Self {
+        Self::session(public_key, CallScope::for_recovery(), expiry_slot)
+    }
+
+    /// Returns whether it is a [recovery key](Self::recovery).
+    pub fn is_recovery(&self) -> bool {
+        (self.get_calls()).is_some_and(|calls| {
+            calls.names_contract(&Name::SYSTEM) && *calls == CallScope::for_recovery()
+        })
+    }
+
     /// Returns the calls of a session key.
     pub fn get_calls(&self) -> Option<&CallScope> {
         match &self.scope {

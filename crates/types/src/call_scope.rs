@@ -74,6 +74,11 @@ impl CallScope {
         }
     }
 
+    pub(crate) fn for_recovery() -> Self {
+        let entry = "system:set_keys".parse().expect("both are valid names");
+        Self([entry].into())
+    }
+
     /// Returns the entries, in the order in which they were listed.
     pub fn entries(&self) -> &[ScopeEntry] {
         &self.0

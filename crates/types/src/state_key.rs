@@ -39,6 +39,9 @@ pub const DRAW_LIMIT_PREFIX: u8 = 15;
 pub const MISSED_TURNS_PREFIX: u8 = 16;
 /// The first byte of [`key_holder`] keys.
 pub const KEY_HOLDER_PREFIX: u8 = 25;
+/// The key of the last account that the [`key_holder`] index has reached after an upgrade. It is absent
+/// once the index is complete.
+pub const KEY_INDEX_CURSOR: &[u8] = &[26];
 
 /// The first byte of [`draw_keys`] keys.
 pub const DRAW_KEYS_PREFIX: u8 = 22;

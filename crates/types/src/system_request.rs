@@ -173,7 +173,7 @@ impl SystemAction {
     }
 
     /// Returns the keys that the action lists for an existing account.
-    pub(crate) fn get_new_keys(&self) -> &[AccountKey] {
+    pub fn get_new_keys(&self) -> &[AccountKey] {
         match self {
             Self::SetKeys { keys, .. } => keys,
             Self::AddKey { key } => std::slice::from_ref(key),

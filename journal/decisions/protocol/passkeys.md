@@ -60,7 +60,9 @@ transactions a second. Games use a passkey once for each session, and play with 
 | 1,000 | 1.31, 1.33, 1.75 | 1.60, 2.02, 2.18 | 0.44 to 0.55 |
 | 100,000 | 1.13, 1.44, 1.48 | 2.17, 2.43, 2.90 | 1.19 to 1.55 |
 
-An upgrade does not scan the accounts, which would stall its block. An older account enters the index with its next change of keys, and it cannot have a passkey before that.
+An upgrade that scanned all accounts would stall its block. At first an older account entered the index only with its next change of keys, so a lookup
+wrongly omitted it, and the sign-up service could give its key a second account. Each block now indexes 1,024 accounts, and until the last one a lookup
+is refused. A passkey's lookup is not, because adding one indexes its account. An operator's command for the backfill was rejected: a forgotten step would refuse lookups for ever.
 
 An assertion has no public key, so the client recovers the two candidates from the signature and looks up both. Any account can add a key that it has seen, and so appear in the answer. The passkey's user
 handle is therefore a salt and the hash of the salt and the name, and the client accepts only the account that matches. The specification advises against a handle that derives from a name, but an assertion already identifies
@@ -69,7 +71,14 @@ the account through its key. The salt keeps an authenticator from overwriting an
 ## Recovery
 
 A player who has a second device removes the lost one. Otherwise a role with `can_recover` replaces the keys with a new Ed25519 key, which reaches the player in a link's fragment and which the page at once
-replaces with a passkey. It needs no service and no new rule. The link is a bearer secret and does not expire.
+replaces with a passkey. It needs no service. The link is a bearer secret, and stays in a mailbox.
+
+| Option for its expiry | Result |
+|---|---|
+| A full key | The first design. An unused link controlled the account for ever |
+| A time in the link that the page checks | Whoever has the link needs no page |
+| A third kind of `KeyScope` | Every client's decoder of accounts changes |
+| **A session key whose scope is `system:set_keys`** (chosen) | The encoding and the expiry exist. Only another account can install one, so a page cannot ask for it as a session |
 
 ## What remains
 

@@ -32,6 +32,7 @@ export type { PendingTransaction, TransactionWatcher } from "./outbox/watcher.js
 export { Passkey, type PasskeyOptions, type PasskeyRecord } from "./passkey.js";
 export type { SendOptions } from "./planner.js";
 export { type StateRootSource, verifyAccountProof, verifyRowProof } from "./proof.js";
+export { parseRecoveryLink, type RecoveryLink, redeemRecoveryLink } from "./recovery-link.js";
 export { type CallScope, includesEntry, listScopeContracts, listScopeEntries } from "./scope.js";
 export type { RowView } from "./row-watch.js";
 export type { WebSocketConstructor } from "./socket.js";

@@ -28,6 +28,10 @@ const MESSAGES = new Map([
     "unknown_passkey",
     "That passkey no longer belongs to an account. Choose another, or ask the arcade's staff for a recovery link.",
   ],
+  [
+    "invalid_recovery_link",
+    "This link has been used or replaced, or has expired. Sign in with your passkey, or ask the staff for a new link.",
+  ],
   ["unknown_contract", "The game is not installed on this chain. Tell the arcade's staff."],
   ["wrong_chain", "This address now serves another chain. Reload the page."],
   [

@@ -1,4 +1,4 @@
-import { type ChainInfo, isPasskey } from "@meterchain/client";
+import { type ChainInfo, isPasskey, parseRecoveryLink } from "@meterchain/client";
 import { useCallback, useEffect, useState } from "preact/hooks";
 
 import { client } from "../common/client.js";
@@ -9,8 +9,7 @@ import { describeSignInError } from "./messages.js";
 import {
   acceptsPasskeys,
   addPasskey,
-  parseRecoveryLink,
-  redeemRecoveryLink,
+  recoverAccount,
   removeOtherDevices,
   signIn,
   signUp,
@@ -72,7 +71,7 @@ export function RecoveryLinkPanel({ chain }: { chain: ChainInfo }) {
       <ErrorAlert error="This recovery link is incomplete. Open the whole link that the staff gave you." />
     );
   const redeemLink = async () => {
-    await redeemRecoveryLink(chain, link);
+    await recoverAccount(chain, link);
     location.replace("#");
   };
   return (

@@ -7,13 +7,14 @@ import {
   createSetKeysAction,
   isName,
   Passkey,
-  type SecretKey,
+  type RecoveryLink,
+  redeemRecoveryLink,
   type Signer,
 } from "@meterchain/client";
 
 import { client } from "../common/client.js";
 import { loadOptionalAccount } from "./accounts.js";
-import { findFullSigner, findSecretKey, isAccountKey, isGuestName, requestAccount } from "./guest.js";
+import { findFullSigner, isAccountKey, isGuestName, requestAccount } from "./guest.js";
 import { CONTRACT_NAME, replaceSession, type Session } from "./session.js";
 import { loadKeys, updateKeys } from "./storage.js";
 
@@ -84,28 +85,7 @@ export async function removeOtherDevices(chain: ChainInfo, session: Session): Pr
   await client.sendAction(owner, createSetKeysAction(account.name, keys, 1));
 }
 
-export interface RecoveryLink {
-  account: string;
-  key: SecretKey;
-}
-
-/** Reads the fragment of a link from `meterchain account recover --link`. */
-export function parseRecoveryLink(fragment: string): RecoveryLink | undefined {
-  const [account = "", secret = ""] = new URLSearchParams(fragment.slice(1)).get("recover")?.split(":") ?? [];
-  const key = findSecretKey(secret);
-  return key && isName(account) ? { account, key } : undefined;
-}
-
-/** Replaces the link's key with a new passkey, which makes the link useless. */
-export async function redeemRecoveryLink(chain: ChainInfo, { account, key }: RecoveryLink): Promise<void> {
-  if (!isAccountKey(await client.getAccount(account), key))
-    throw new Error(
-      "This link has been used or replaced. Sign in with your passkey, or ask the staff for a new link.",
-    );
-  const passkey = await Passkey.create(account);
-  await client.sendAction(
-    { account, keys: [key] },
-    createSetKeysAction(account, [createFullKey(passkey)], 1),
-  );
-  await startSession(chain, account, passkey);
+export async function recoverAccount(chain: ChainInfo, link: RecoveryLink): Promise<void> {
+  const { account, keys } = await redeemRecoveryLink(client, link);
+  await startSession(chain, account, keys[0]);
 }

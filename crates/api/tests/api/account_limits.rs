@@ -5,24 +5,30 @@ use base64::engine::general_purpose::STANDARD;
 use meterchain_api::ApiConfig;
 use meterchain_crypto::derive_devnet_key;
 use meterchain_models::compute_authentication_message;
-use meterchain_testkit::parse_name;
-use meterchain_types::{AccountKey, Authorization, SystemAction, encode};
+use meterchain_testkit::{SoftwarePasskey, parse_name};
+use meterchain_types::{AccountKey, Authorization, Hash, SystemAction, encode};
 use serde_json::{Value, json};
 
 use crate::server::{TestServer, create_config, get_error, run_test, run_with_config};
 use crate::socket_client::SocketClient;
 
 impl SocketClient {
-    fn create_authentication(&self, account: &str, key_name: &str) -> Value {
+    fn sign_challenge(&self, account: &str, sign: impl FnOnce(&Hash) -> Authorization) -> Value {
         let parse_hash = |field: &str| serde_json::from_value(self.status[field].clone()).unwrap();
         let message = compute_authentication_message(
             &parse_hash("chain_id"),
             &parse_hash("challenge"),
             parse_name(account),
         );
-        let key = derive_devnet_key(key_name);
-        let authorization = Authorization::from_ed25519(key.public_key(), key.sign(&message));
+        let authorization = sign(&message);
         json!({ "type": "authenticate", "account": account, "authorization": STANDARD.encode(encode(&authorization)) })
+    }
+
+    fn create_authentication(&self, account: &str, key_name: &str) -> Value {
+        let key = derive_devnet_key(key_name);
+        self.sign_challenge(account, |message| {
+            Authorization::from_ed25519(key.public_key(), key.sign(message))
+        })
     }
 
     /// Returns the error code, or null.
@@ -273,6 +279,33 @@ fn player_replaces_one_socket_of_a_flood_that_fills_the_node() {
         );
         for socket in sockets.iter_mut().chain([&mut player]) {
             socket.get_status().await;
+        }
+    });
+}
+
+#[test]
+fn passkey_of_the_account_authenticates_with_a_valid_assertion() {
+    const FLAGS_OFFSET: usize = 32;
+    const USER_VERIFIED: u8 = 4;
+    run_test(async |mut server| {
+        let key = AccountKey::full(SoftwarePasskey::derive("phone").public_key());
+        run_system_action(&mut server, "player0", SystemAction::AddKey { key });
+        for (passkey_name, cleared_flags, other_message, expected_code) in [
+            ("phone", 0, None, None),
+            ("laptop", 0, None, Some("unauthorized")),
+            ("phone", USER_VERIFIED, None, Some("unauthorized")),
+            ("phone", 0, Some(Hash::ZERO), Some("unauthorized")),
+        ] {
+            let mut socket = server.open_socket("").await;
+            let request = socket.sign_challenge("player0", |message| {
+                let passkey = SoftwarePasskey::derive(passkey_name);
+                passkey.sign_edited(other_message.as_ref().unwrap_or(message), |assertion| {
+                    assertion.authenticator_data[FLAGS_OFFSET] &= !cleared_flags;
+                })
+            });
+            socket.send_json(request).await;
+            let reply = socket.receive_message("authenticated").await;
+            assert_eq!(reply["error"]["code"], json!(expected_code), "{reply}");
         }
     });
 }

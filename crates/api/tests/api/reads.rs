@@ -1,9 +1,11 @@
 use meterchain_api::SyncPhase;
+use meterchain_mempool::MempoolConfig;
 use meterchain_state::Proof;
-use meterchain_types::{FinalBlock, Hash, decode, state_key};
+use meterchain_testkit::{SoftwarePasskey, TestChain, create_genesis, derive_full_key};
+use meterchain_types::{FinalBlock, Hash, Rules, SystemAction, decode, state_key};
 use serde_json::{Value, json};
 
-use crate::server::{TestServer, get_error, run_test, send_request};
+use crate::server::{TestServer, create_config, get_error, run_test, run_with_chain, send_request};
 
 /// Follows `next_cursor` and returns the items of all pages.
 async fn collect_pages(server: &TestServer, path: &str, field: &str) -> Vec<Value> {
@@ -278,4 +280,43 @@ fn reads_and_scans_see_one_pinned_height() {
         let request = server.build_get("/v1/accounts/player0?height=2");
         assert_eq!(get_error(request).await, "410 state_unavailable");
     });
+}
+
+#[test]
+fn key_lookup_is_refused_until_an_upgraded_chain_has_indexed_every_account() {
+    let mut genesis = create_genesis(1, 1_500);
+    genesis.protocol_version = Rules::V4.version;
+    run_with_chain(
+        create_config(),
+        MempoolConfig::default(),
+        TestChain::new(&genesis),
+        async |mut server| {
+            let epoch = server.chain.head.epoch.clone();
+            let action = SystemAction::ScheduleEpoch {
+                activation_height: 0,
+                protocol_version: Rules::V5.version,
+                producers: epoch.producers.clone(),
+                parameters: epoch.parameters.clone(),
+            };
+            let upgrade = server.chain.create_system_transaction("operator", &action);
+            server.finalize_block(&[server.chain.sign_transaction(upgrade)]);
+            let [path, passkey_path] = [
+                derive_full_key("player1499").public_key,
+                SoftwarePasskey::derive("phone").public_key(),
+            ]
+            .map(|key| format!("/v1/keys/{key}/accounts"));
+            for _ in 0..2 {
+                assert_eq!(
+                    get_error(server.build_get(&path)).await,
+                    "409 index_incomplete"
+                );
+                assert_eq!(server.get_json(&passkey_path).await["accounts"], json!([]));
+                server.finalize_empty_blocks(1);
+            }
+            assert_eq!(
+                server.get_json(&path).await["accounts"],
+                json!(["player1499"])
+            );
+        },
+    );
 }

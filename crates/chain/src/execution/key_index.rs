@@ -1,7 +1,7 @@
 //! Keeps the index from each full key to the accounts that have it.
 //!
-//! An upgrade rewrites no record, so an older account enters the index with its next change of keys.
-//! The index has either all of an account's full keys or none.
+//! While [`crate::key_holders`] backfills it after an upgrade, the index has either all of an account's
+//! full keys or none.
 
 use meterchain_metering::InputSource;
 use meterchain_state::StateReader;

@@ -210,6 +210,12 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
         }
         let environment = self.host.environment;
         let is_recovery = action.is_recovery(self.sender);
+        // A page that asks its player for a session must not obtain the whole account.
+        let has_recovery_key = action.get_new_keys().iter().any(AccountKey::is_recovery);
+        require_condition(
+            is_recovery || !has_recovery_key,
+            ErrorCode::InvalidArguments,
+        )?;
         match action {
             SystemAction::CreateAccount {
                 name,

@@ -32,6 +32,10 @@ fn list_holders(chain: &TestChain, public_key: &PlayerKey) -> Vec<String> {
     names.iter().map(ToString::to_string).collect()
 }
 
+fn is_index_complete(chain: &TestChain) -> bool {
+    meterchain_chain::records::is_key_index_complete(&chain.head.header, &chain.head.state).unwrap()
+}
+
 #[test]
 fn assertion_needs_its_type_its_challenge_and_a_verified_user() {
     let (passkey, message) = (SoftwarePasskey::derive("phone"), Hash([0xfb; 32]));
@@ -259,21 +263,95 @@ fn index_follows_every_change_of_full_keys() {
 }
 
 #[test]
-fn account_of_version_4_enters_the_index_with_its_next_sign_in() {
-    let mut chain = TestChain::with_rules(Rules::V4);
-    let add_session = |chain: &mut TestChain| {
-        let key = create_session_key("session", "probe", u64::MAX);
-        assert_eq!(
-            chain
-                .run_system_action("player0", &AddKey { key })
-                .error_code,
-            None
-        );
-        list_holders(chain, &derive_full_key("player0").public_key)
-    };
-    assert!(add_session(&mut chain).is_empty());
+fn blocks_after_an_upgrade_index_every_older_account() {
+    let mut genesis = meterchain_testkit::create_genesis(1, 2_500);
+    genesis.protocol_version = Rules::V4.version;
+    let mut chain = TestChain::new(&genesis);
     switch_rules(&mut chain, Rules::V5);
-    assert_eq!(add_session(&mut chain), ["player0"]);
+    assert!(!is_index_complete(&chain));
+    // The first block reaches `player0`, and only the last one `player2499`.
+    let new_key = derive_full_key("replacement");
+    for name in ["player2499", "player0"] {
+        let action = SetKeys {
+            account: parse_name(name),
+            keys: vec![new_key.clone()],
+            threshold: 1,
+        };
+        assert_eq!(chain.run_system_action(name, &action).error_code, None);
+        assert!(!is_index_complete(&chain));
+    }
+    chain.append_block(&[]);
+    assert!(is_index_complete(&chain));
+    for index in 0..2_500 {
+        let name = format!("player{index}");
+        let holders = list_holders(&chain, &derive_full_key(&name).public_key);
+        assert_eq!(
+            holders,
+            Vec::from_iter((1..2_499).contains(&index).then_some(name))
+        );
+    }
+    assert_eq!(
+        list_holders(&chain, &new_key.public_key),
+        ["player0", "player2499"]
+    );
+    let root = chain.head.header.state_root;
+    assert_eq!(chain.append_block(&[]).header.state_root, root);
+}
+
+#[test]
+fn recovery_key_only_replaces_the_keys_and_only_until_it_expires() {
+    let mut chain = TestChain::default();
+    let expiry_slot = chain.next_slot + 10;
+    let key = AccountKey::recovery(derive_full_key("link").public_key, expiry_slot);
+    let set_key = |account, key: &AccountKey| SetKeys {
+        account: parse_name(account),
+        keys: vec![key.clone()],
+        threshold: 1,
+    };
+    let invalid = Some(ErrorCode::InvalidArguments);
+    for (sender, action, expected) in [
+        ("player0", AddKey { key: key.clone() }, invalid),
+        ("player0", set_key("player0", &key), invalid),
+        ("operator", set_key("operator", &key), invalid),
+        ("operator", set_key("player0", &key), None),
+    ] {
+        assert_eq!(
+            chain.run_system_action(sender, &action).error_code,
+            expected
+        );
+    }
+    let passkey = AccountKey::full(SoftwarePasskey::derive("phone").public_key());
+    let sign_action = |chain: &TestChain, action| {
+        chain.sign_with_keys(
+            chain.create_system_transaction("player0", &action),
+            &["link"],
+        )
+    };
+    let is_admitted =
+        |chain: &TestChain, transaction| chain.head.check_admission(transaction).unwrap().is_ok();
+    let roll = chain.sign_with_keys(chain.sign_roll("player0").body().clone(), &["link"]);
+    let addition = sign_action(
+        &chain,
+        AddKey {
+            key: passkey.clone(),
+        },
+    );
+    let replacement = sign_action(&chain, set_key("player0", &passkey));
+    assert!(!is_admitted(&chain, &roll) && !is_admitted(&chain, &addition));
+    assert!(is_admitted(&chain, &replacement));
+
+    let mut late_chain = chain.clone();
+    late_chain.next_slot = expiry_slot;
+    late_chain.append_block(&[]);
+    assert!(replacement.expiry_slot > expiry_slot && !is_admitted(&late_chain, &replacement));
+    chain.next_slot = expiry_slot;
+    assert_eq!(
+        chain.append_block(&[replacement]).entries[0]
+            .receipt
+            .error_code,
+        None
+    );
+    assert_eq!(chain.get_account("player0").keys, [passkey]);
 }
 
 #[test]

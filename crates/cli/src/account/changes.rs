@@ -11,7 +11,7 @@ use crate::options::{Network, get_majority};
 use crate::output::Output;
 use crate::public_key::{KeyText, generate_seed};
 use crate::submit::{Call, Checks, SubmitOptions};
-use crate::time::FutureTime;
+use crate::time::{FutureTime, format_slot_time};
 
 #[derive(clap::Subcommand)]
 pub enum ChangeCommand {
@@ -62,6 +62,14 @@ pub struct Recovery {
     /// The game's page; prints a link to it with which the player creates a passkey, in place of --public-key
     #[arg(long, value_name = "URL", conflicts_with_all = ["public_keys", "threshold"])]
     link: Option<String>,
+    /// When the link expires: a delay such as 8h, or a time such as 2027-03-01T09:00:00Z
+    #[arg(
+        long = "expires",
+        value_name = "TIME",
+        default_value = "24h",
+        requires = "link"
+    )]
+    expiry: FutureTime,
     /// The account that signs
     #[arg(long, value_name = "NAME", default_value = "operator")]
     sender: Name,
@@ -161,8 +169,12 @@ impl ChangeCommand {
                 (*name, details.to_action(*name, network).await?)
             }
             Self::Recover(Change { name, details, .. }) if let Some(page_url) = &details.link => {
-                let (action, link) = prepare_recovery_link(network, *name, page_url).await?;
-                recovery_link = Some(link);
+                let expiry_slot = details
+                    .expiry
+                    .resolve_slot(network.client.get_current_slot())?;
+                let (action, link) =
+                    prepare_recovery_link(network, *name, page_url, expiry_slot).await?;
+                recovery_link = Some((link, expiry_slot));
                 (details.sender, action)
             }
             Self::Recover(Change { name, details, .. }) => (
@@ -180,9 +192,10 @@ impl ChangeCommand {
         submit
             .execute_call(network, call, Checks::default(), output)
             .await?;
-        recovery_link.map_or(Ok(()), |link| {
-            let text = format!("give this link only to the player; it controls the account until it is used\n{link}");
-            output.print_result(&serde_json::json!({ "link": link }), text)
+        recovery_link.map_or(Ok(()), |(link, expiry_slot)| {
+            let expiry = format_slot_time(expiry_slot);
+            let text = format!("give this link only to the player; it controls the account until it is used, or until {expiry}\n{link}");
+            output.print_result(&serde_json::json!({ "link": link, "expiry_slot": expiry_slot }), text)
         })
     }
 
@@ -207,6 +220,7 @@ async fn prepare_recovery_link(
     network: &Network,
     account: Name,
     page_url: &str,
+    expiry_slot: u64,
 ) -> anyhow::Result<(SystemAction, String)> {
     let version = network.client.get_chain().await?.protocol_version;
     anyhow::ensure!(
@@ -221,7 +235,10 @@ async fn prepare_recovery_link(
     let seed = generate_seed(&mut rand::rng());
     let action = SystemAction::SetKeys {
         account,
-        keys: vec![AccountKey::full(SecretKey::from_seed(seed).public_key())],
+        keys: vec![AccountKey::recovery(
+            SecretKey::from_seed(seed).public_key(),
+            expiry_slot,
+        )],
         threshold: 1,
     };
     Ok((

@@ -106,6 +106,7 @@ class ChainModel:
         for transaction, receipt in block.entries:
             self.apply_entry(header, transaction, receipt)
         self.scheduled_calls.finish_block(header)
+        self.keys.finish_block(header)
         first_height = self.heights_by_seed.setdefault(header.seed, header.height)
         template = "the first block with the seed of block {}"
         self.report.require_equal(
@@ -146,6 +147,7 @@ class ChainModel:
         # A new protocol version hashes the same entries differently.
         if (
             header.protocol_version == parent.protocol_version
+            and not self.keys.is_backfilling(header)
             and not self.tickets.has_records()
             and all(receipt.outcome == "rejected" for _, receipt in block.entries)
         ):

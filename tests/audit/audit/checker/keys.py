@@ -9,6 +9,8 @@ from audit.checker.report import Promise, Report
 from audit.checker.scopes import covers_calls, parse_scope
 from audit.record import Json
 
+BACKFILL_ACCOUNT_COUNT = 1_024
+
 
 @dataclass(frozen=True, slots=True)
 class Authority:
@@ -49,8 +51,21 @@ class KeyModel:
         self.histories = {
             account["name"]: [(0, parse_authority(account))] for account in genesis["accounts"]
         }
-        # An account from before version 5 enters the index with its next change of keys.
-        self.indexed_names = set(self.histories if genesis["protocol_version"] >= 5 else ())
+        has_index = genesis["protocol_version"] >= 5
+        self.indexed_names = set(self.histories if has_index else ())
+        # The length and name of the last account that the backfill has reached, or None after it.
+        self.backfill_cursor: tuple[int, str] | None = None if has_index else (0, "")
+
+    def is_backfilling(self, header: Header) -> bool:
+        return header.protocol_version >= 5 and self.backfill_cursor is not None
+
+    def finish_block(self, header: Header) -> None:
+        if header.protocol_version < 5 or (cursor := self.backfill_cursor) is None:
+            return
+        positions = sorted((len(name), name) for name in self.histories)
+        batch = [position for position in positions if position > cursor][:BACKFILL_ACCOUNT_COUNT]
+        self.indexed_names.update(name for _, name in batch)
+        self.backfill_cursor = batch[-1] if len(batch) == BACKFILL_ACCOUNT_COUNT else None
 
     def list_key_holders(self) -> set[tuple[str, str]]:
         """Returns the public key and the account of each entry in the index."""

@@ -1,6 +1,8 @@
 //! Finds accounts by a key.
 
+use axum::http::StatusCode;
 use axum::response::Response;
+use meterchain_chain::records::is_key_index_complete;
 use meterchain_models::{KeyHolders, schema};
 use meterchain_types::{Name, PlayerKey, state_key};
 use serde::Deserialize;
@@ -58,6 +60,13 @@ fn describe_holders(
             "finding an account by its key needs protocol version 5, but the chain has version {}",
             rules.version
         )));
+    }
+    // No account has had a passkey without being indexed.
+    if !public_key.is_passkey() && !is_key_index_complete(&head.header, &head.state)? {
+        let message = "the chain is indexing the keys of accounts from before protocol version 5";
+        return Err(
+            ApiError::new(StatusCode::CONFLICT, "index_incomplete", message).into_retryable(),
+        );
     }
     let accounts = meterchain_chain::list_key_holders(
         &head.state,
