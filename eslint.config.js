@@ -4,7 +4,7 @@ import { defineConfig } from "eslint/config";
 import typescript from "typescript-eslint";
 
 export default defineConfig(
-  { ignores: ["**/dist", "**/target", ".tools", "contracts", "sdk/rust"] },
+  { ignores: ["**/dist", "**/target", ".tools", "contracts/{counter,market}", "sdk/rust"] },
   js.configs.recommended,
   typescript.configs.strictTypeChecked,
   {

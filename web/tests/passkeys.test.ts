@@ -1,17 +1,17 @@
 /** The game's passkeys, with Chromium's virtual authenticators as a player's devices. */
 
 import { Client, formatPublicKey, isPasskey, SecretKey } from "@meterchain/client";
-import type { Browser, CDPSession, Page } from "playwright-core";
+import type { Browser, Page } from "playwright-core";
 import { beforeAll, expect, test } from "vitest";
 
 import { BINARY, Devnet } from "../../sdk/typescript/tests/devnet.js";
+import { addSecondDevice, openDevice } from "./authenticators.js";
 import {
   clickButton,
   expectText,
   getField,
   getRows,
   launchBrowser,
-  openSecurePage,
   saveScreenshot,
   submitSearch,
 } from "./browser.js";
@@ -39,27 +39,6 @@ function startService(): Promise<string> {
   return startProgram(devnet.directory, BINARY, args).waitForOutput(/http:[/\d.]+:\d+(?=\/game)/);
 }
 
-async function addAuthenticator(session: CDPSession, transport: "internal" | "usb"): Promise<string> {
-  const { authenticatorId } = await session.send("WebAuthn.addVirtualAuthenticator", {
-    options: {
-      protocol: "ctap2",
-      transport,
-      hasResidentKey: true,
-      hasUserVerification: true,
-      isUserVerified: true,
-    },
-  });
-  return authenticatorId;
-}
-
-/** Opens `url` in a new profile on a device with its own authenticator. */
-async function openDevice(url: string) {
-  const page = await openSecurePage(browser, url);
-  const session = await page.context().newCDPSession(page);
-  await session.send("WebAuthn.enable");
-  return { page, session, authenticatorId: await addAuthenticator(session, "internal") };
-}
-
 async function signUp(page: Page, name: string): Promise<void> {
   await page.getByLabel("New name").fill(name);
   await clickButton(page, "Sign up with a passkey");
@@ -71,7 +50,7 @@ async function listPasskeys(name: string): Promise<string[]> {
 
 test("a player signs up, adds a second device, and removes the first after losing it", async () => {
   const url = `${await startService()}/game`;
-  const phone = await openDevice(url);
+  const phone = await openDevice(browser, url);
   await signUp(phone.page, "player3");
   await expectText(phone.page.getByRole("alert")).toContain("The name player3 is taken");
   await signUp(phone.page, " Ann ");
@@ -80,22 +59,7 @@ test("a player signs up, adds a second device, and removes the first after losin
   await expectText(getField(phone.page, "Player")).toBe("ann");
   const [phoneKey = ""] = await listPasskeys("ann");
 
-  // The player touches the new device to create its passkey, and then the phone to approve it.
-  const { session, authenticatorId } = phone;
-  const secondId = await addAuthenticator(session, "usb");
-  async function selectAuthenticator(selectedId: string) {
-    for (const id of [authenticatorId, secondId]) {
-      const options = { authenticatorId: id, enabled: id === selectedId };
-      await session.send("WebAuthn.setAutomaticPresenceSimulation", options);
-    }
-  }
-  await selectAuthenticator(secondId);
-  await phone.page.route(
-    /v1\/simulate/,
-    (route) => selectAuthenticator(authenticatorId).then(() => route.continue()),
-    { times: 1 },
-  );
-  await clickButton(phone.page, "Add a device");
+  const moveSecondDevice = await addSecondDevice(phone);
   await expectText(phone.page.getByRole("region", { name: "Devices" })).toContain("ann has 2 passkeys");
   await saveScreenshot(phone.page, "game-passkeys");
   expect(await phone.page.locator("main").innerText()).not.toMatch(/mcpk1|[0-9a-f]{32}/);
@@ -105,14 +69,8 @@ test("a player signs up, adds a second device, and removes the first after losin
   await devnet.runCommand(
     `account create a --allowance-us 5000000 --public-key ${formatPublicKey(laptopKey)}`,
   );
-  const laptop = await openDevice(url);
-  for (const credential of (await session.send("WebAuthn.getCredentials", { authenticatorId: secondId }))
-    .credentials)
-    await laptop.session.send("WebAuthn.addCredential", {
-      authenticatorId: laptop.authenticatorId,
-      credential,
-    });
-  await session.send("WebAuthn.removeVirtualAuthenticator", { authenticatorId: secondId });
+  const laptop = await openDevice(browser, url);
+  await moveSecondDevice(laptop);
   await clickButton(laptop.page, "Sign in with a passkey");
   await expectText(getField(laptop.page, "Player")).toBe("ann");
   await expectText(getField(laptop.page, "Items")).toBe("5");
@@ -139,7 +97,7 @@ test("a player signs up, adds a second device, and removes the first after losin
 
 test("a player who has lost every device recovers the account with a link, which expires and works once", async () => {
   const url = `${await startService()}/game`;
-  const phone = await openDevice(url);
+  const phone = await openDevice(browser, url);
   await signUp(phone.page, "bob");
   await clickButton(phone.page, "Open a pack");
   await expectText(getField(phone.page, "Items")).toBe("5");
@@ -149,7 +107,7 @@ test("a player who has lost every device recovers the account with a link, which
     const output = await devnet.runCommand(`account recover bob --link ${url} --sender player2${options}`);
     return /http\S+#recover=\S+/.exec(output)?.[0] ?? "";
   }
-  const late = await openDevice(await createLink(" --expires 1s"));
+  const late = await openDevice(browser, await createLink(" --expires 1s"));
   await expect
     .poll(async () => {
       const { keys, slot } = await client.getAccount("bob");
@@ -160,7 +118,7 @@ test("a player who has lost every device recovers the account with a link, which
   await expectText(late.page.getByRole("alert")).toContain("has expired");
 
   const link = await createLink();
-  const { page } = await openDevice(link);
+  const { page } = await openDevice(browser, link);
   await clickButton(page, "Create a new passkey");
   await expectText(getField(page, "Items")).toBe("5");
   await expect.poll(() => page.url()).not.toContain("recover");
@@ -169,13 +127,13 @@ test("a player who has lost every device recovers the account with a link, which
     true,
   ]);
 
-  const other = await openDevice(link);
+  const other = await openDevice(browser, link);
   await clickButton(other.page, "Create a new passkey");
   await expectText(other.page.getByRole("alert")).toContain("This link has been used");
 });
 
 test("a request that the player does not verify signs nothing, and the sign-up can continue", async () => {
-  const { page, session, authenticatorId } = await openDevice(`${await startService()}/game`);
+  const { page, session, authenticatorId } = await openDevice(browser, `${await startService()}/game`);
   const setVerification = (isUserVerified: boolean) =>
     session.send("WebAuthn.setUserVerified", { authenticatorId, isUserVerified });
   await page.route(/sign-up/, (route) =>

@@ -20,9 +20,9 @@ pub struct Auction {
 #[table]
 pub const ITEM_COUNT: Table<(), u64> = Table::new("item_count");
 
-/// The owner of each item that is not in an auction.
+/// The owner and the id of each item that is not in an auction.
 #[table]
-pub const OWNERS: Table<u64, Name> = Table::new("owners");
+pub const ITEMS: Table<(Name, u64), ()> = Table::new("items");
 
 #[table]
 pub const AUCTIONS: Table<u64, Auction> = Table::new("auctions");
@@ -44,17 +44,17 @@ pub fn buy_item() -> u64 {
     let buyer = get_direct_sender();
     collect_coins(buyer, ITEM_PRICE);
     let item_id = ITEM_COUNT.update(&(), |count| core::mem::replace(count, *count + 1));
-    OWNERS.set(&item_id, &buyer);
+    ITEMS.set(&(buyer, item_id), &());
     item_id
 }
 
 #[action]
 pub fn open_auction(item_id: u64, duration_s: u32) -> Result<(), Error> {
     let seller = get_direct_sender();
-    if OWNERS.get(&item_id) != Some(seller) {
+    if ITEMS.get(&(seller, item_id)).is_none() {
         return Err(Error::NotOwner);
     }
-    OWNERS.remove(&item_id);
+    ITEMS.remove(&(seller, item_id));
     let auction = Auction {
         seller,
         bidder: seller,
@@ -88,12 +88,24 @@ pub fn place_bid(item_id: u64, amount: u64) -> Result<(), Error> {
     Ok(())
 }
 
+/// The seller brings the end forward, which leaves the bidders one extension.
+#[action]
+pub fn end_auction(item_id: u64) -> Result<(), Error> {
+    let mut auction = AUCTIONS.get(&item_id).ok_or(Error::UnknownAuction)?;
+    if auction.seller != get_direct_sender() {
+        return Err(Error::NotOwner);
+    }
+    auction.end_time_us = auction.end_time_us.min(compute_deadline_us(EXTENSION_S));
+    save_auction(item_id, &auction);
+    Ok(())
+}
+
 #[action]
 pub fn settle_auction(item_id: u64) -> Result<(), Error> {
     require_scheduled_call();
     let auction = AUCTIONS.get(&item_id).ok_or(Error::UnknownAuction)?;
     AUCTIONS.remove(&item_id);
-    OWNERS.set(&item_id, &auction.bidder);
+    ITEMS.set(&(auction.bidder, item_id), &());
     token::transfer::call(auction.seller, auction.amount).invoke(&TOKEN);
     AuctionSettled {
         seller: auction.seller,

@@ -157,7 +157,10 @@ fn approval_and_purchase_take_effect_together_or_not_at_all() {
     );
     let ((), item_id) = pay_for(&mut chain, "ann", ITEM_PRICE, buy_item::call()).unwrap();
     assert_eq!(get_balance(&mut chain, "ann"), INITIAL_BALANCE - ITEM_PRICE);
-    assert_eq!(chain.get_row(&OWNERS, &item_id), Some(Name::new("ann")));
+    assert_eq!(
+        chain.get_row(&ITEMS, &(Name::new("ann"), item_id)),
+        Some(())
+    );
 }
 
 #[test]
@@ -195,11 +198,32 @@ fn auction_settles_itself_after_an_extension_and_a_pause_of_the_token() {
         settlement.receipt.get_events::<AuctionSettled>()[0].amount,
         30
     );
-    assert_eq!(chain.get_row(&OWNERS, &item_id), Some(Name::new("bob")));
+    assert_eq!(
+        chain.get_row(&ITEMS, &(Name::new("bob"), item_id)),
+        Some(())
+    );
     let balances = ["ann", "bob", "eve"].map(|name| get_balance(&mut chain, name));
     assert_eq!(
         balances,
         [INITIAL_BALANCE + 20, INITIAL_BALANCE - 30, INITIAL_BALANCE]
+    );
+}
+
+#[test]
+fn only_the_seller_ends_an_auction_early() {
+    let mut chain = start_chain();
+    let ((), item_id) = pay_for(&mut chain, "ann", ITEM_PRICE, buy_item::call()).unwrap();
+    (chain.send_call("ann", open_auction::call(item_id, 3_600))).unwrap();
+    let receipt = chain.send_call("bob", end_auction::call(item_id));
+    assert!(receipt.has_error(Error::NotOwner));
+    chain.send_call("ann", end_auction::call(item_id)).unwrap();
+    assert_eq!(
+        chain.advance_blocks(2 * u64::from(EXTENSION_S) + 1).len(),
+        1
+    );
+    assert_eq!(
+        chain.get_row(&ITEMS, &(Name::new("ann"), item_id)),
+        Some(())
     );
 }
 

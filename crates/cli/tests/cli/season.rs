@@ -136,8 +136,8 @@ fn season_runs_with_no_process_beside_the_nodes() {
     set_season(0);
     wait_until("no call is pending", || count_pending() == 0);
     assert_eq!(
-        run_json("contract query season owners 0")["value"],
-        "player0"
+        run_json("contract query season items player0")["rows"][0]["key"],
+        json!(["player0", "0"])
     );
     let balances =
         devnet.get_json("f0", "/v1/contracts/token/tables/balances/rows?limit=1000")["rows"].take();

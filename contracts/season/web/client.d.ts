@@ -1,0 +1,2 @@
+// The types of client.js, which a node serves.
+export * from "@meterchain/client";
