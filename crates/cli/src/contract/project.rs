@@ -127,7 +127,10 @@ impl Project {
             Rules::find(protocol_version).unwrap_or(Rules::LATEST),
             &code,
         )?;
-        fs::write(&path, code).with_context(|| format!("cannot write {}", path.display()))?;
+        // A concurrent build of the project may be reading the file.
+        let temporary_path = path.with_extension(format!("{}.wasm", std::process::id()));
+        (fs::write(&temporary_path, code).and_then(|()| fs::rename(&temporary_path, &path)))
+            .with_context(|| format!("cannot write {}", path.display()))?;
         Ok(path)
     }
 
