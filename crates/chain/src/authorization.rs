@@ -46,6 +46,15 @@ pub enum InvalidKeys {
     },
 }
 
+impl InvalidKeys {
+    /// Returns the limits behind the error code `too_many_keys`.
+    pub fn describe_limits() -> String {
+        format!(
+            "an account has at most {MAX_ACCOUNT_KEYS} keys, whose scopes list at most {MAX_ACCOUNT_SCOPE_ENTRIES} contracts and actions"
+        )
+    }
+}
+
 /// Checks that the `keys` of `account` are distinct and that their full keys can reach `threshold`.
 pub fn validate_keys(
     account: &Name,

@@ -149,7 +149,7 @@ pub enum ErrorCode {
     CallNotOwed,
     /// The account has changed since the action was prepared. It needs protocol version 4.
     StaleAccountChange,
-    /// The account would have more than 32 keys, or 256 entries in their scopes. It needs protocol version 5.
+    /// The account would have more than 32 keys, or 128 entries in their scopes. It needs protocol version 5.
     TooManyKeys,
     /// The reservation for a draw, or the modules of the calls after it, exceed the contract's draw
     /// limit. It needs protocol version 5.
