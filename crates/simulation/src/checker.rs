@@ -402,6 +402,10 @@ impl Checker {
             let (machine_index, epoch, view) = voter_view;
             self.last_finalize_votes
                 .insert(machine_index, ((epoch, view), Hash(block_id)));
+            assert!(
+                !self.forged_blocks.contains_key(&Hash(block_id)),
+                "(machine, epoch, view) {voter_view:?} voted to finalize a forged block"
+            );
         }
         let votes = self.votes.entry(voter_view).or_default();
         let conflicting_vote = votes
@@ -421,6 +425,11 @@ impl Checker {
             "double vote at (machine, epoch, view) {voter_view:?}: {vote:?} after {conflicting_vote:?}"
         );
         self.add_count("consensus.votes", 1);
+        if let Notarize { block_id, .. } = vote
+            && self.forged_blocks.contains_key(&Hash(block_id))
+        {
+            self.add_count("consensus.notarize_votes_for_forgeries", is_new.into());
+        }
         self.add_count(
             "gate.released_conflicts",
             (conflicting_vote.is_some() && is_new).into(),

@@ -54,6 +54,14 @@ impl NodeListener for CheckingListener {
         let (mut status, mut checker) = (self.status.lock(), self.checker.lock());
         status.final_height += 1;
         if self.uses_snapshots && state.header.height > status.final_height {
+            // A snapshot detaches the earlier blocks, so no other cause of a gap passes.
+            let first_height = checker.block_logs[&self.machine.index].get_first_height();
+            assert!(
+                first_height.map_or(true, |height| height > Some(status.final_height)),
+                "{} skipped block {} without a snapshot",
+                self.machine.name,
+                status.final_height
+            );
             status.final_height = state.header.height;
             checker.add_count("node.installed_snapshots", 1);
         }

@@ -137,15 +137,18 @@ mod tests {
 
     #[test]
     fn flood_over_many_connections_spares_a_player_at_its_address() {
-        let limiter = ClientRateLimiter::new(4);
-        let is_admitted = |account| {
-            let window = RequestWindow::default();
-            window.set_account(account);
-            limiter.charge_requests(CLIENT, &window, 1).is_ok()
-        };
-        for _ in 0..16 {
-            while is_admitted(None) || is_admitted(Some(Name::SYSTEM)) {}
-            assert!(is_admitted(Some(Name::OPERATOR)));
+        // The player's burst is the minimum of 16 requests, or one second of half of `max_rate`.
+        for (max_rate, request_count) in [(4, 16), (200, 100)] {
+            let limiter = ClientRateLimiter::new(max_rate);
+            let is_admitted = |account| {
+                let window = RequestWindow::default();
+                window.set_account(account);
+                limiter.charge_requests(CLIENT, &window, 1).is_ok()
+            };
+            for _ in 0..request_count {
+                while is_admitted(None) || is_admitted(Some(Name::SYSTEM)) {}
+                assert!(is_admitted(Some(Name::OPERATOR)));
+            }
         }
     }
 

@@ -257,6 +257,11 @@ fn time_in_transit_does_not_shrink_blocks() {
             let outcome = network.run_turn();
             assert!(outcome.cost_ms >= 400, "{outcome:?}");
         }
+        // A leader that has seen no stream assumes minimum hardware, but only for one turn.
+        let mut network = Network::new(&[(20, 1)], get_delay_ms);
+        network.round_trip = Some(2 * network.get_delay(Uptime::ZERO));
+        let [_, costs_ms @ ..] = [(); 3].map(|()| network.run_turn().cost_ms);
+        assert!(costs_ms.iter().all(|cost| *cost >= 400), "{costs_ms:?}");
     }
 }
 

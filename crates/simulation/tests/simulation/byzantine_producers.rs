@@ -164,3 +164,18 @@ fn finality_continues_with_6_byzantine_producers_of_21() {
 fn finality_continues_with_6_byzantine_producers_of_21_that_keep_their_views() {
     check_6_byzantine_producers_of_21(Rules::V4);
 }
+
+/// The replay outlasts the first round of votes. The checker refuses any vote to finalize a forgery.
+#[test]
+fn notarized_forgery_is_never_finalized_and_stops_no_epoch_change() {
+    let mut scenario = Scenario {
+        transaction_time_us: 20_000,
+        ..create_scenario(Attack::Forged(Forgery::WrongStateRoot), 12_000)
+    };
+    for start_ms in [1_000, 4_000, 7_000] {
+        scenario.add_fault(start_ms, 1, [], Fault::EpochChange);
+    }
+    let report = run_checked(&scenario);
+    assert_reached(&report, "consensus.notarize_votes_for_forgeries", 9);
+    assert_reached(&report, "chain.epoch_changes", 3);
+}
