@@ -443,6 +443,10 @@ class StalenessTest(CheckerTest):
         self.fixture.record.exchanges[-1].is_stale = True
         self.assert_violation("headers and body differ")
 
+    def test_fresh_follower_is_not_ready_for_its_pruned_history(self) -> None:
+        self.fixture.add_status("f0", 3).update(ready=False, first_height=2)
+        self.assert_violation("headers and body differ")
+
     def test_header_is_missing(self) -> None:
         self.fixture.record.exchanges[-1].age_ms = None
         self.assert_violation("a header is missing")

@@ -63,7 +63,12 @@ def check_headers(report: Report, exchange: Exchange, height: int, head_height: 
     is_consistent = not is_read or height == head_height
     if exchange.kind == Kind.STATUS:
         status = exchange.response
-        may_lack_history = not status["ready"] and status.get("first_height", 0) > 0
+        # Only a node with a producer key, which a devnet names p0… or s0…, fetches earlier blocks.
+        may_lack_history = (
+            exchange.node.startswith(("p", "s"))
+            and not status["ready"]
+            and status.get("first_height", 0) > 0
+        )
         is_consistent &= status["ready"] != exchange.is_stale or may_lack_history
     report.require(Promise.STALENESS, is_consistent, "headers and body differ: {}", exchange)
     if exchange.min_height is not None:
