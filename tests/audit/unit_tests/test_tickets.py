@@ -85,6 +85,13 @@ class TicketModelTest(unittest.TestCase):
         self.record_seed()
         self.assert_violation_count(2)
 
+    def test_waiting_tickets_explain_no_write_unless_their_request_is_held(self) -> None:
+        block = create_block(2, [])
+        for changes_keys in (False, True):
+            self.setUp()
+            self.finish_block(changes_keys=changes_keys)
+            self.assertEqual(self.model.may_write_records(block), changes_keys)
+
     def test_seed_needs_the_signature_of_its_request(self) -> None:
         for signature in (sign_request(height=2), sign_request(secret_key=Scalar(8)), bytes(48)):
             self.setUp()

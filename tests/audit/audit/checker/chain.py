@@ -148,7 +148,7 @@ class ChainModel:
         if (
             header.protocol_version == parent.protocol_version
             and not self.keys.is_backfilling(header)
-            and not self.tickets.has_records()
+            and not self.tickets.may_write_records(block)
             and all(receipt.outcome == "rejected" for _, receipt in block.entries)
         ):
             report.coverage["blocks with only rejections"] += bool(block.entries)

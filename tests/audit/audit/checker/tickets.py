@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from math import isqrt
 
 from audit.checker.formats import (
+    Block,
     Call,
     DrawTerms,
     Epoch,
@@ -79,9 +80,13 @@ class TicketModel:
         self.public_key: bytes | None = None
         self.has_new_tickets = False
 
-    def has_records(self) -> bool:
-        """Returns whether a block can change the state without an entry that executes."""
-        return any(self.queues.values())
+    def may_write_records(self, block: Block) -> bool:
+        """Returns whether `block` can settle a ticket, release a request or end a postponement."""
+        return (
+            any(transaction.draw for transaction, _ in block.entries)
+            or any(self.requests.values())
+            or bool(self.requests and block.header.next_epoch)
+        )
 
     def apply_commits(self, header: Header, transaction: Transaction, receipt: Receipt) -> None:
         for index, ticket in enumerate(list_tickets(receipt)):
