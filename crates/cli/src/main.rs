@@ -118,7 +118,7 @@ enum Command {
     /// Exports and imports final blocks
     #[command(subcommand)]
     Blocks(backup::BlocksCommand),
-    /// Saves receipts, events or a table as CSV or Parquet
+    /// Saves receipts, events or a table as CSV or Parquet, or mirrors them into a database
     #[command(subcommand)]
     Export(export::ExportCommand),
     /// Dumps and compares states, and reproduces a divergence

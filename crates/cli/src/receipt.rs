@@ -6,6 +6,7 @@ use anyhow::{Context, bail};
 use meterchain_client::{
     Client, ReceiptSummary, TransactionResult, TransactionStatus, list_ticket_ids,
 };
+pub use meterchain_export::iter_calls;
 use meterchain_sdk::testing::STACK_OVERFLOW_HINT;
 use meterchain_types::{SignedTransaction, TransactionId};
 use serde::Deserialize;
@@ -107,11 +108,6 @@ fn describe_result(result: &TransactionResult) -> anyhow::Result<String> {
         .receipt
         .as_ref()
         .map_or_else(|| Ok(result.status.to_string()), describe_receipt)
-}
-
-/// Returns the calls of a receipt's transaction, in order. The last is the receipt itself.
-pub fn iter_calls(receipt: &Value) -> impl Iterator<Item = &Value> {
-    (receipt["leading_calls"].as_array().into_iter().flatten()).chain([receipt])
 }
 
 /// Returns `contract.action` for each call of a receipt's transaction.

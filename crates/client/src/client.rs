@@ -175,6 +175,16 @@ impl Client {
         self.view.get_branch().get_current_slot()
     }
 
+    /// Returns the highest incarnation that a node has reported. No later answer is of an earlier one.
+    pub fn get_incarnation(&self) -> u32 {
+        self.view.get_branch().incarnation
+    }
+
+    /// Returns the height that every later answer of this incarnation includes.
+    pub fn get_min_height(&self) -> u64 {
+        self.view.get_branch().min_height
+    }
+
     /// Returns the `incarnation` option for a new transaction, by the latest answer.
     pub fn get_transaction_incarnation(&self) -> Option<u32> {
         let branch = self.view.get_branch();

@@ -38,6 +38,28 @@ pub struct ContractInfo {
     pub storage_quota_bytes: u64,
 }
 
+/// The response of `GET /v1/contracts`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ContractPage {
+    /// The height that the page was read at.
+    pub height: u64,
+    /// The `cursor` of the next page. Null on the last page.
+    #[schema(value_type = Option<schema::Name>, required)]
+    pub next_cursor: Option<Name>,
+    /// The contracts, ordered by the length of their names and then by name.
+    pub contracts: Vec<ContractVersions>,
+}
+
+/// A contract in a list.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ContractVersions {
+    /// The contract's name.
+    #[schema(value_type = schema::Name)]
+    pub name: Name,
+    /// The deployments, oldest first.
+    pub versions: Vec<Deployment>,
+}
+
 /// One version of a contract.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Deployment {
@@ -89,4 +111,30 @@ pub struct RowPage {
     pub next_cursor: Option<String>,
     /// The rows in key order.
     pub rows: Vec<Row>,
+}
+
+/// The response of `GET /v1/blocks/{height}/changes`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BlockChanges {
+    /// The block's height.
+    pub height: u64,
+    /// The contracts that the block has deployed, paused or resumed.
+    #[schema(value_type = Vec<schema::Name>)]
+    pub contracts: Vec<Name>,
+    /// The rows that it has written or removed, each once, by contract and then in key order.
+    pub rows: Vec<RowChange>,
+}
+
+/// The state of one row after a block that has written it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RowChange {
+    /// The contract that stores the row.
+    #[schema(value_type = schema::Name)]
+    pub contract: Name,
+    /// The row key, which starts with the table's name.
+    #[schema(value_type = schema::Hex)]
+    pub key_hex: String,
+    /// The stored value. Null if the row is absent.
+    #[schema(value_type = Option<schema::Hex>, required)]
+    pub value_hex: Option<String>,
 }

@@ -168,6 +168,18 @@ export interface components {
       /** @description The receipts that match the filters. Absent with `receipts=none`. */
       transactions?: components["schemas"]["SelectedReceipt"][];
     };
+    /** @description The response of `GET /v1/blocks/{height}/changes`. */
+    BlockChanges: {
+      /** @description The contracts that the block has deployed, paused or resumed. */
+      contracts: components["schemas"]["Name"][];
+      /**
+       * Format: uint64
+       * @description The block's height.
+       */
+      height: number;
+      /** @description The rows that it has written or removed, each once, by contract and then in key order. */
+      rows: components["schemas"]["RowChange"][];
+    };
     /** @description A final block without its transactions. */
     BlockHeader: {
       /**
@@ -488,6 +500,24 @@ export interface components {
       storage_quota_bytes: components["schemas"]["Decimal"];
       /** @description What counts against the quota. */
       storage_used_bytes: components["schemas"]["Decimal"];
+      /** @description The deployments, oldest first. */
+      versions: components["schemas"]["Deployment"][];
+    };
+    /** @description The response of `GET /v1/contracts`. */
+    ContractPage: {
+      /** @description The contracts, ordered by the length of their names and then by name. */
+      contracts: components["schemas"]["ContractVersions"][];
+      /**
+       * Format: uint64
+       * @description The height that the page was read at.
+       */
+      height: number;
+      next_cursor: components["schemas"]["Name"] | null;
+    };
+    /** @description A contract in a list. */
+    ContractVersions: {
+      /** @description The contract's name. */
+      name: components["schemas"]["Name"];
       /** @description The deployments, oldest first. */
       versions: components["schemas"]["Deployment"][];
     };
@@ -1093,6 +1123,14 @@ export interface components {
       value: unknown;
       /** @description The bytes of a value that does not match the ABI. */
       value_hex?: components["schemas"]["Hex"];
+    };
+    /** @description The state of one row after a block that has written it. */
+    RowChange: {
+      /** @description The contract that stores the row. */
+      contract: components["schemas"]["Name"];
+      /** @description The row key, which starts with the table's name. */
+      key_hex: components["schemas"]["Hex"];
+      value_hex: components["schemas"]["Hex"] | null;
     };
     /** @description The response of `GET /v1/contracts/{name}/tables/{table}/rows/{key}`. */
     RowInfo: components["schemas"]["Row"] & {

@@ -55,7 +55,9 @@ fn classify_route(path: &str, query: &str) -> Route {
         }
         "/v1/status" | "/v1/stream" | "/v1/contracts/{name}/code" | SOCKET_PATH => Route::Local,
         "/v1/blocks/{height}" if parameters.any(|pair| pair == "receipts=none") => Route::Forwarded,
-        "/v1/blocks/{height}" | "/v1/blocks/{height}/raw" => Route::WholeBlock,
+        "/v1/blocks/{height}" | "/v1/blocks/{height}/raw" | "/v1/blocks/{height}/changes" => {
+            Route::WholeBlock
+        }
         _ => {
             let local_prefixes = ["/v1/transactions", "/v1/snapshots", "/v1/archive"];
             let is_local = local_prefixes.iter().any(|prefix| path.starts_with(prefix));

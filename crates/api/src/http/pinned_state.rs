@@ -77,9 +77,11 @@ impl RequestScope {
         let message = format!(
             "this node keeps the state from height {first_height} on, not at height {height}; start again without `height`"
         );
-        Err(
-            ApiError::new(StatusCode::GONE, "state_unavailable", message)
-                .with_details(json!({ "first_state_height": first_height })),
-        )
+        Err(report_unavailable_state(message, first_height))
     }
+}
+
+pub fn report_unavailable_state(message: String, first_height: u64) -> ApiError {
+    ApiError::new(StatusCode::GONE, "state_unavailable", message)
+        .with_details(json!({ "first_state_height": first_height }))
 }

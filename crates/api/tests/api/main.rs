@@ -3,6 +3,7 @@
 mod abandoned_branch;
 mod account_limits;
 mod answer_height;
+mod changes;
 mod fair_shares;
 mod faulty_disk;
 mod feeds;

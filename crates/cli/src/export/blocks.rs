@@ -6,12 +6,14 @@ use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, stream};
 use meterchain_client::NodeClient;
 use meterchain_client::{ClientError, HeaderSummary};
+use meterchain_export::{
+    CompleteReceipt, OriginPolicy, ReceiptConverter, Row, RowFilter, Subject, convert_receipts,
+};
 use meterchain_types::get_block_time_us;
 use serde::Deserialize;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use super::rows::{RowFilter, Subject};
 use super::spool::{Column, RowBatch, Spool};
 use crate::history_range::{
     check_range_start, download_block, download_block_id, download_slot, encode_query,
@@ -61,6 +63,33 @@ struct TopicPage {
     first_height: u64,
     next_cursor: Option<String>,
     transactions: Vec<Box<RawValue>>,
+}
+
+#[derive(Clone)]
+struct BatchEncoder {
+    filter: RowFilter,
+    subject: Subject,
+}
+
+impl ReceiptConverter for BatchEncoder {
+    type Batch = RowBatch;
+
+    fn get_origin_policy(&self, settlement: &Value) -> OriginPolicy {
+        match self.filter.can_select_call(self.subject, settlement) {
+            true => OriginPolicy::Required,
+            false => OriginPolicy::Unused,
+        }
+    }
+
+    fn convert(&self, receipts: &[CompleteReceipt]) -> anyhow::Result<RowBatch> {
+        let columns = self.subject.get_columns();
+        let list_cells = |row: Row<'_>| {
+            Vec::from_iter((columns.iter()).map(|(name, _)| row.get_cell(name).into_owned()))
+        };
+        let rows =
+            (receipts.iter()).flat_map(|receipt| self.filter.select_rows(self.subject, receipt));
+        RowBatch::new(&Vec::from_iter(rows.map(list_cells)))
+    }
 }
 
 impl BlockSelection {
@@ -176,13 +205,17 @@ impl BlockSelection {
         heights: Range<u64>,
     ) -> anyhow::Result<(Vec<RowBatch>, Option<BlockLink>)> {
         let filter = &self.filter;
+        let encoder = BatchEncoder {
+            filter: filter.clone(),
+            subject,
+        };
         if filter.topic.is_none() {
             let block: BlockReceipts = download_block(network, heights.start, "full").await?;
             let link = BlockLink {
                 id: block.id,
                 parent_id: block.parent_id,
             };
-            let batches = filter.convert_receipts(network, subject, block.transactions);
+            let batches = convert_receipts(&network.client, &encoder, block.transactions);
             return Ok((batches.await?, Some(link)));
         }
         let format_time = |slot| get_block_time_us(slot).map(|time_us| time_us.to_string());
@@ -216,11 +249,7 @@ impl BlockSelection {
                 .await)
                 .with_context(|| format!("cannot search the heights {heights:?}"))?;
             page.transactions.reverse();
-            pages.push(
-                filter
-                    .convert_receipts(network, subject, page.transactions)
-                    .await?,
-            );
+            pages.push(convert_receipts(&network.client, &encoder, page.transactions).await?);
             cursor = page.next_cursor;
         }
         Ok((pages.into_iter().rev().flatten().collect(), None))

@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail};
 use bytes::Bytes;
+use meterchain_export::{ColumnType, replace_null_escapes};
 use parquet::basic::{Compression, ConvertedType, Repetition, Type as PhysicalType};
 use parquet::column::writer::{
     ColumnCloseResult, ColumnWriter, get_column_writer, get_typed_column_writer,
@@ -19,7 +20,7 @@ use parquet::schema::types::Type;
 use rayon::prelude::*;
 use serde_json::Value;
 
-use super::spool::{Column, ColumnType, Spool};
+use super::spool::{Column, Spool};
 
 /// A row group is held in memory.
 const ROWS_PER_GROUP: usize = 65_536;
@@ -106,14 +107,6 @@ fn format_cell(column_type: ColumnType, value: Value) -> String {
         Value::Number(_) | Value::Bool(_) => value.to_string(),
         Value::Array(_) | Value::Object(_) => quote_text(replace_null_escapes(&value.to_string())),
     }
-}
-
-/// Replaces each escaped U+0000 in `json`, but not a `u0000` after an escaped backslash.
-fn replace_null_escapes(json: &str) -> String {
-    let parts = json
-        .split(r"\\")
-        .map(|part| part.replace(r"\u0000", "\u{fffd}"));
-    Vec::from_iter(parts).join(r"\\")
 }
 
 fn is_integer(text: &str) -> bool {

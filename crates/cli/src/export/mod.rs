@@ -1,19 +1,19 @@
-//! `meterchain export`: receipts, events or a table as one CSV or Parquet file.
+//! `meterchain export`: receipts, events or a table as one CSV or Parquet file, or all in a database.
 
 mod blocks;
+mod follow;
 mod formats;
-mod receipts;
-mod rows;
 mod spool;
 mod table;
 
 use std::path::PathBuf;
 
+use meterchain_export::Subject;
 use serde_json::json;
 
 use self::blocks::BlockSelection;
+use self::follow::FollowOptions;
 use self::formats::Format;
-use self::rows::Subject;
 use self::spool::Spool;
 use self::table::TableSelection;
 use crate::backup::OutputFile;
@@ -22,6 +22,14 @@ use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum ExportCommand {
+    #[command(flatten)]
+    File(Box<FileCommand>),
+    /// Keeps rows, events and receipts in PostgreSQL or SQLite, block by block
+    Follow(FollowOptions),
+}
+
+#[derive(clap::Subcommand)]
+pub enum FileCommand {
     /// Saves one row for each final transaction
     Receipts(ExportOptions<BlockSelection>),
     /// Saves one row for each event
@@ -43,6 +51,15 @@ pub struct ExportOptions<Selection: clap::Args> {
 
 impl ExportCommand {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        match self {
+            Self::File(command) => command.run(output).await,
+            Self::Follow(options) => options.run(output).await,
+        }
+    }
+}
+
+impl FileCommand {
+    async fn run(self, output: Output) -> anyhow::Result<()> {
         let (path, network, query) = match &self {
             Self::Receipts(options) => options.describe_query("receipts"),
             Self::Events(options) => options.describe_query("events"),

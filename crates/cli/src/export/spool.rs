@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use meterchain_export::ColumnType;
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -19,19 +20,6 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 const COMPRESSION_LEVEL: i32 = 1;
 /// The JSON of the rows that are converted at a time, on all cores.
 const CONVERTED_BYTES: usize = 8 << 20;
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum ColumnType {
-    Unsigned,
-    Signed,
-    /// An integer of more than 64 bits, which is text in Parquet.
-    WideInteger,
-    Boolean,
-    /// Microseconds since the Unix epoch.
-    Time,
-    /// A value that is no string is written as JSON.
-    Text,
-}
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Column {

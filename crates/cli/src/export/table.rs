@@ -3,11 +3,12 @@
 use anyhow::{Context, bail};
 use meterchain_abi::Type;
 use meterchain_client::ClientError;
+use meterchain_export::ColumnType;
 use meterchain_types::Name;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::spool::{Column, ColumnType, RowBatch, Spool};
+use super::spool::{Column, RowBatch, Spool};
 use crate::history_range::download_block_id;
 use crate::options::Network;
 

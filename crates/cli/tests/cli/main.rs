@@ -27,6 +27,7 @@ mod intercepted_requests;
 mod interface;
 mod investigation;
 mod lost_disks;
+mod mirror;
 mod monitoring;
 mod mounted_secrets;
 mod operator_errors;

@@ -2,21 +2,81 @@
 
 use axum::response::Response;
 use meterchain_chain::records::{read_code, read_contract, read_draw_limit, read_storage_usage};
-use meterchain_models::{ContractInfo, Deployment, schema};
-use meterchain_types::Name;
+use meterchain_models::{ContractInfo, ContractPage, ContractVersions, Deployment, schema};
+use meterchain_state::StateReader;
+use meterchain_types::{ContractRecord, Name, decode, state_key};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::accounts::load_account;
 use super::openapi::Binary;
 use crate::error::{ApiError, ApiResult};
-use crate::http::extract::{Path, Query};
+use crate::http::extract::{PageLimit, Path, Query};
 use crate::http::pinned_state::read_pinned;
 use crate::http::request_scope::RequestScope;
 use crate::payload::Payload;
 use crate::queries::abi_cache::find_active_code_hash;
 
 const WASM: &str = "application/wasm";
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ContractRange {
+    /// The `next_cursor` of the previous page.
+    #[param(value_type = Option<schema::Name>)]
+    cursor: Option<Name>,
+    #[serde(default)]
+    #[param(value_type = Option<u32>, minimum = 1, maximum = 1000)]
+    limit: PageLimit,
+}
+
+/// The contracts and their deployments
+#[utoipa::path(
+    get,
+    path = "/v1/contracts",
+    operation_id = "listContracts",
+    params(ContractRange),
+    responses((status = OK, body = ContractPage))
+)]
+pub async fn list_contracts(
+    scope: RequestScope,
+    Query(range): Query<ContractRange>,
+) -> ApiResult<Response> {
+    /// A page ends early once it has this many deployments.
+    const MAX_VERSION_COUNT: usize = 4_096;
+    scope.head.check_caught_up()?;
+    let read = move |scope: &RequestScope| {
+        let state = &scope.head.chain_state.state;
+        let (mut contracts, mut version_count) = (Vec::new(), 0);
+        let mut next_cursor = range.cursor;
+        while contracts.len() < range.limit.0 && version_count < MAX_VERSION_COUNT {
+            let after = next_cursor.take().map(|name| state_key::contract(&name));
+            let mut entries = state.scan(&[state_key::CONTRACT_PREFIX], after.as_deref(), 1)?;
+            let Some((key, value)) = entries.pop() else {
+                break;
+            };
+            let name = decode(&key[1..]).map_err(ApiError::internal)?;
+            let versions = list_deployments(&decode(&value).map_err(ApiError::internal)?);
+            version_count += versions.len();
+            contracts.push(ContractVersions { name, versions });
+            next_cursor = Some(name);
+        }
+        Ok(ContractPage {
+            height: scope.get_height(),
+            next_cursor,
+            contracts,
+        })
+    };
+    scope.read_json(read).await
+}
+
+fn list_deployments(record: &ContractRecord) -> Vec<Deployment> {
+    Vec::from_iter(record.versions.iter().map(|version| Deployment {
+        activation_slot: version.activation_slot,
+        code_hash: version.code_hash,
+    }))
+}
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -53,10 +113,6 @@ fn describe_contract(
     let pinned = scope.pin_state(height)?;
     let record = read_pinned!(scope, pinned, |state| read_contract(state, &name))?
         .ok_or_else(|| ApiError::unknown_contract(name))?;
-    let versions = record.versions.iter().map(|version| Deployment {
-        activation_slot: version.activation_slot,
-        code_hash: version.code_hash,
-    });
     Ok(ContractInfo {
         name,
         height: pinned.height,
@@ -64,7 +120,7 @@ fn describe_contract(
         code_hash: record
             .get_active_version(pinned.slot)
             .map(|version| version.code_hash),
-        versions: versions.collect(),
+        versions: list_deployments(&record),
         is_paused: record.is_paused,
         draw_limit_fuel: read_pinned!(scope, pinned, |state| read_draw_limit(state, &name))?
             .map(|fuel| fuel.to_string()),

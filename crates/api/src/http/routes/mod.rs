@@ -4,6 +4,7 @@ mod account_history;
 mod accounts;
 mod blocks;
 mod calls;
+mod changes;
 mod contracts;
 mod epochs;
 mod history_cursor;
@@ -63,6 +64,7 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(blocks::list_headers))
         .routes(routes!(blocks::get_block))
         .routes(routes!(blocks::get_raw_block))
+        .routes(routes!(changes::get_changes))
         .routes(routes!(snapshots::get_lineage))
         .routes(routes!(snapshots::get_manifest))
         .routes(routes!(snapshots::get_part))
@@ -75,6 +77,7 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(account_history::list_history))
         .routes(routes!(account_history::get_totals))
         .routes(routes!(account_history::list_topic_history))
+        .routes(routes!(contracts::list_contracts))
         .routes(routes!(contracts::get_contract))
         .routes(routes!(contracts::get_abi))
         .routes(routes!(contracts::get_code))

@@ -7,7 +7,7 @@ use meterchain_models::{Row, RowInfo, RowPage, schema};
 use meterchain_state::{ScanOrder, StateReader};
 use meterchain_types::{Name, state_key};
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 use utoipa::IntoParams;
 
 use super::proof::create_proof;
@@ -96,6 +96,8 @@ pub struct RowRange {
     cursor: Option<String>,
     /// List the rows from the greatest key down.
     reverse: Option<bool>,
+    /// Give every row as `key_hex` and `value_hex`, without decoding it.
+    raw: Option<bool>,
     #[serde(default)]
     #[param(value_type = Option<u32>, minimum = 1, maximum = 1000)]
     limit: PageLimit,
@@ -130,7 +132,8 @@ pub async fn list_rows(
         let prefix = state_key::row(&contract, &table.encode_key_prefix(&prefix_parts)?);
         // A client that does not hash a key would continue at an arbitrary row.
         let is_unhashed = |key: &[u8]| table.is_hashed() && table.decode_key(key).is_err();
-        if cursor.as_deref().is_some_and(is_unhashed) {
+        let is_raw = range.raw == Some(true);
+        if !is_raw && cursor.as_deref().is_some_and(is_unhashed) {
             return Err(ApiError::invalid_cursor());
         }
         let after = cursor.map(|row_key| state_key::row(&contract, &row_key));
@@ -153,7 +156,10 @@ pub async fn list_rows(
         let (mut rows, mut page_bytes, mut next_cursor) = (Vec::new(), 0, None);
         for (state_key, value) in &entries {
             let row_key = &state_key[row_key_offset..];
-            rows.push(describe_row(table, row_key, value));
+            rows.push(match is_raw {
+                true => describe_raw_row(row_key, value),
+                false => describe_row(table, row_key, value),
+            });
             page_bytes += value.len() + table.count_default_bytes();
             if rows.len() == range.limit.0 || page_bytes > MAX_PAGE_BYTES {
                 next_cursor = (rows.len() < entries.len()).then(|| hex::encode(row_key));
@@ -183,6 +189,15 @@ fn refuse_incomplete_index(
     ) {
         (Some(index), false) => Err(report_incomplete_index(contract, &index.name)),
         _ => Ok(()),
+    }
+}
+
+fn describe_raw_row(row_key: &[u8], value: &[u8]) -> Row {
+    Row {
+        key: Value::Null,
+        key_hex: Some(const_hex::encode(row_key)),
+        value: Value::Null,
+        value_hex: Some(const_hex::encode(value)),
     }
 }
 

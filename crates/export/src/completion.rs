@@ -1,9 +1,8 @@
 //! Completes downloaded receipts with what their response lacks.
 
 use anyhow::Context;
+use meterchain_client::{Client, NodeClient};
 use serde_json::{Value, json};
-
-use crate::options::Network;
 
 /// Half of the decoded bytes after which a node's response has hex for values that match their ABI.
 const MIN_TRUNCATED_BYTES: usize = 16 << 20;
@@ -14,8 +13,8 @@ pub fn is_truncated(receipt: &Value, response_bytes: usize) -> bool {
 }
 
 /// Replaces `receipt` with the one that has a response of its own.
-pub async fn decode_receipt(network: &Network, receipt: &mut Value) -> anyhow::Result<()> {
-    let mut decoded = download_receipt(network, &receipt["id"]).await?;
+pub async fn decode_receipt(client: &Client, receipt: &mut Value) -> anyhow::Result<()> {
+    let mut decoded = download_receipt(client, &receipt["id"]).await?;
     decoded["matching_event_indexes"] = receipt["matching_event_indexes"].take();
     *receipt = decoded;
     Ok(())
@@ -42,10 +41,10 @@ pub fn is_settlement(receipt: &Value) -> bool {
 
 /// Moves the events of the settlement `receipt` to the receipt of the transaction that drew, and
 /// returns that with the retry's block and id and with only this call.
-pub async fn extract_settled_call(network: &Network, receipt: &mut Value) -> anyhow::Result<Value> {
+pub async fn extract_settled_call(client: &Client, receipt: &mut Value) -> anyhow::Result<Value> {
     let call_id = receipt["args"]["id"].clone();
     let transaction_id = call_id.as_str().and_then(|id| id.get(..64));
-    let mut origin = (download_receipt(network, &transaction_id.into()).await)
+    let mut origin = (download_receipt(client, &transaction_id.into()).await)
         .with_context(|| format!("cannot export the retried call {call_id}; add a node with the block of its first attempt to --url"))?;
     let mut calls = origin["calls"].as_array().into_iter().flatten();
     let mut call = (calls.find(|call| call["id"] == call_id).cloned())
@@ -61,19 +60,22 @@ pub async fn extract_settled_call(network: &Network, receipt: &mut Value) -> any
     Ok(origin)
 }
 
-async fn download_receipt(network: &Network, id: &Value) -> anyhow::Result<Value> {
+async fn download_receipt(client: &Client, id: &Value) -> anyhow::Result<Value> {
     let id = id
         .as_str()
         .with_context(|| format!("expected a transaction id, got {id}"))?;
     let path = format!("/v1/transactions/{id}");
-    let get_receipt = async |node: &meterchain_client::NodeClient| {
+    let get_receipt = async |node: &NodeClient| {
         let mut result: Value = node.get_json(&path).await?;
         match result["receipt"].take() {
+            Value::Null if result["error"]["code"] == "history_unavailable" => {
+                Err(node.create_history_error("it lacks the block of that transaction"))
+            }
             Value::Null => Err(node.create_response_error("it lacks the receipt")),
             receipt => Ok(receipt),
         }
     };
-    (network.client.request_with_retries(&get_receipt).await).with_context(|| {
+    (client.request_with_retries(&get_receipt).await).with_context(|| {
         format!("no node provides the receipt of transaction {id}; the same command resumes")
     })
 }

@@ -1,0 +1,55 @@
+//! Passwords, TLS, and databases that a mirror must not write to.
+
+use super::postgres_server::{PASSWORD, PostgresServer};
+use super::test_database::TestDatabase;
+use crate::support::{TestDevnet, wait_until};
+
+#[test]
+fn mirror_checks_the_server_the_password_and_the_database() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let server = PostgresServer::start();
+    let [postgres, sqlite] = TestDatabase::list_both(&server, &devnet);
+    let run_mirror = |url: &str| {
+        let mirror = TestDatabase(url.to_owned()).spawn_mirror(&devnet, "--until-height 0");
+        let completion = mirror.wait_for_exit();
+        assert!(
+            !completion.stderr.contains(PASSWORD) && !completion.stderr.contains("wrong-secret")
+        );
+        completion
+    };
+    run_mirror(&postgres.0.replace("mirror@", "mirror:wrong-secret@"))
+        .expect_failure("password authentication failed");
+    let other = rcgen::generate_simple_self_signed([server.address.ip().to_string()]).unwrap();
+    devnet.write_file("other.pem", other.cert.pem());
+    run_mirror(&format!("{}?sslrootcert=other.pem", postgres.0))
+        .expect_failure("trusted certificate");
+    postgres.query("CREATE DATABASE latin ENCODING LATIN1 TEMPLATE template0");
+    run_mirror(&postgres.0.replace("/postgres", "/latin")).expect_failure("expected UTF8");
+    for database in [&postgres, &sqlite] {
+        database.query("CREATE TABLE events (id text)");
+        run_mirror(&database.0).expect_failure("empty database");
+    }
+
+    // A schema of its own separates it from that table.
+    postgres.query("CREATE SCHEMA game");
+    let in_schema = TestDatabase(format!("{}?options=-csearch_path%3Dgame", postgres.0));
+    let certificate = server.get_certificate_path();
+    let url = format!(
+        "{}&sslmode=verify-full&sslrootcert={}",
+        in_schema.0,
+        certificate.display()
+    );
+    let mirror = TestDatabase(url).spawn_mirror(&devnet, "");
+    in_schema.wait_for_height(0);
+    let query = "SELECT ssl FROM pg_stat_ssl JOIN pg_stat_activity USING (pid) WHERE application_name = 'meterchain' AND ssl";
+    wait_until("the mirror uses TLS", || !postgres.query(query).is_empty());
+    drop(mirror);
+    assert_eq!(
+        postgres.query("SELECT max(key) FROM game.arcade_balances"),
+        [["player0"]]
+    );
+
+    let other_chain = TestDevnet::start("--producers 1 --accounts 2");
+    (in_schema.spawn_mirror(&other_chain, "").wait_for_exit())
+        .expect_failure("but the nodes run chain");
+}

@@ -1,0 +1,7 @@
+//! `export follow` into a real PostgreSQL server and into SQLite.
+
+mod connections;
+mod faults;
+mod postgres_server;
+mod tables;
+mod test_database;

@@ -1,0 +1,134 @@
+//! A real PostgreSQL server on loopback, which `scripts/test` installs.
+
+use std::fs::{self, File, Permissions};
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::os::unix::fs::{PermissionsExt, chown};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::sync::atomic::{AtomicU16, Ordering};
+
+use rustix::process::{Pid, Signal, geteuid, kill_process};
+use tempfile::TempDir;
+
+use crate::support::wait_until;
+
+pub const PASSWORD: &str = "s3cret-p@ss";
+/// The user and the group `nobody`.
+const UNPRIVILEGED_ID: u32 = 65_534;
+const SETTINGS: &str = "
+    unix_socket_directories = ''
+    shared_buffers = 16MB
+    dynamic_shared_memory_type = mmap
+    fsync = off
+    ssl = on
+";
+
+pub struct PostgresServer {
+    directory: TempDir,
+    prefix: PathBuf,
+    pub address: SocketAddrV4,
+    child: Option<Child>,
+}
+
+/// Returns another user for the server if this is root, as whom PostgreSQL refuses to run.
+fn select_user_id() -> Option<u32> {
+    geteuid().is_root().then_some(UNPRIVILEGED_ID)
+}
+
+/// Returns a loopback address of this process alone, which stays free while its server is down.
+fn select_address() -> SocketAddrV4 {
+    static NEXT_PORT: AtomicU16 = AtomicU16::new(15_432);
+    let host = Ipv4Addr::from_bits(Ipv4Addr::new(127, 128, 0, 0).to_bits() + std::process::id());
+    SocketAddrV4::new(host, NEXT_PORT.fetch_add(1, Ordering::Relaxed))
+}
+
+impl PostgresServer {
+    /// Starts a server whose user `mirror` needs [`PASSWORD`], and which offers TLS.
+    pub fn start() -> Self {
+        let prefix = match select_user_id() {
+            Some(_) => PathBuf::from("/opt/meterchain-test-postgresql"),
+            None => Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.tools/postgresql"),
+        };
+        assert!(
+            prefix.exists(),
+            "PostgreSQL is missing; `scripts/test rust` installs it"
+        );
+        let mut server = Self {
+            directory: TempDir::with_prefix("meterchain-postgres-").unwrap(),
+            prefix,
+            address: select_address(),
+            child: None,
+        };
+        chown(&server.directory, select_user_id(), None).unwrap();
+        server.write_private_file("password", PASSWORD);
+        let output = (server.create_command("initdb"))
+            .args([
+                "--username=mirror",
+                "--pwfile=password",
+                "--auth=scram-sha-256",
+            ])
+            .args(["--encoding=UTF8", "--locale=C", "--no-sync"])
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let (host, port) = (server.address.ip().to_string(), server.address.port());
+        let identity = rcgen::generate_simple_self_signed([host.clone()]).unwrap();
+        server.write_private_file("data/server.crt", &identity.cert.pem());
+        server.write_private_file("data/server.key", &identity.signing_key.serialize_pem());
+        let settings = format!("{SETTINGS}listen_addresses = '{host}'\nport = {port}");
+        server.write_private_file("data/postgresql.conf", &settings);
+        server.resume();
+        server
+    }
+
+    fn write_private_file(&self, name: &str, content: &str) {
+        let path = self.directory.path().join(name);
+        fs::write(&path, content).unwrap();
+        fs::set_permissions(&path, Permissions::from_mode(0o600)).unwrap();
+        chown(&path, select_user_id(), None).unwrap();
+    }
+
+    fn create_command(&self, program: &str) -> Command {
+        let mut command = Command::new(self.prefix.join("bin").join(program));
+        // Root's home and the variables of the user's own server do not apply.
+        (command.env_clear().current_dir(&self.directory)).args(["-D", "data"]);
+        if let Some(id) = select_user_id() {
+            command.uid(id).gid(id);
+        }
+        command
+    }
+
+    pub fn get_certificate_path(&self) -> PathBuf {
+        self.directory.path().join("data/server.crt")
+    }
+
+    /// Starts the stopped server, and returns once it accepts queries.
+    pub fn resume(&mut self) {
+        let log_path = self.directory.path().join("log");
+        let mut command = self.create_command("postgres");
+        let child = command.stderr(File::create(&log_path).unwrap()).spawn();
+        let child = self.child.insert(child.unwrap());
+        wait_until("PostgreSQL accepts connections", || {
+            let log = fs::read_to_string(&log_path).unwrap();
+            assert!(child.try_wait().unwrap().is_none(), "{log}");
+            log.contains("ready to accept connections")
+        });
+    }
+
+    /// Ends all its processes without a checkpoint, so that the next start recovers from the log.
+    pub fn crash(&mut self) {
+        if let Some(mut child) = self.child.take()
+            && child.try_wait().unwrap().is_none()
+        {
+            kill_process(Pid::from_child(&child), Signal::QUIT).unwrap();
+            child.wait().unwrap();
+        }
+    }
+}
+
+impl Drop for PostgresServer {
+    fn drop(&mut self) {
+        self.crash();
+    }
+}

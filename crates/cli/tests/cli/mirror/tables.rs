@@ -1,0 +1,256 @@
+//! Unusual names and values, and upgrades.
+
+use meterchain_abi::Abi;
+use serde_json::{Value, json};
+
+use super::postgres_server::PostgresServer;
+use super::test_database::{TestDatabase, convert_to_cell};
+use crate::support::TestDevnet;
+
+/// Each action passes two byte lists to a host function. `SECTIONS` stands for the ABI.
+const STORE_MODULE: &str = r#"(module
+  (import "meterchain" "read_args" (func $read_args (param i32 i32) (result i32)))
+  (import "meterchain" "set_row" (func $set_row (param i32 i32 i32 i32)))
+  (import "meterchain" "remove_row" (func $remove_row (param i32 i32)))
+  (import "meterchain" "emit_event" (func $emit_event (param i32 i32 i32 i32)))
+  (memory 1)
+  (func $read (drop (call $read_args (i32.const 0) (i32.const 65536))))
+  (func (export "set") (call $read) (call $set_row (i32.const 4) (i32.load (i32.const 0))
+    (i32.add (i32.load (i32.const 0)) (i32.const 8)) (i32.load offset=4 (i32.load (i32.const 0)))))
+  (func (export "emit") (call $read) (call $emit_event (i32.const 4) (i32.load (i32.const 0))
+    (i32.add (i32.load (i32.const 0)) (i32.const 8)) (i32.load offset=4 (i32.load (i32.const 0)))))
+  (func (export "remove") (call $read) (call $remove_row (i32.const 4) (i32.load (i32.const 0))))
+  SECTIONS)"#;
+const TEXT: &str = "'); DROP TABLE events; -- \"\\u0000\\\t\n\\.\n=A1 \u{1f3b2}";
+const LONG_NAME: &str = "aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa";
+
+fn list_fields(fields: &[(&str, Value)]) -> Value {
+    (fields
+        .iter()
+        .map(|(name, field_type)| json!({ "name": name, "type": field_type })))
+    .collect()
+}
+
+fn create_table(name: &str, key_type: &str, fields: &Value) -> Value {
+    json!({ "name": name, "key": [key_type], "value": { "struct": { "name": "Row", "fields": fields } } })
+}
+
+/// Deploys the module with `tables`, and with an event `said` that has the fields of the first.
+fn deploy_store(devnet: &TestDevnet, tables: &[Value], defaults: Value, options: &str) -> Abi {
+    let args = list_fields(&[
+        ("key", json!({ "list": "u8" })),
+        ("value", json!({ "list": "u8" })),
+    ]);
+    let abi = json!({
+        "version": 1,
+        "actions": (["set", "emit", "remove"].map(|name| json!({ "name": name, "args": args }))),
+        "tables": tables,
+        "events": [{ "name": "said", "fields": tables[0]["value"]["struct"]["fields"] }],
+    });
+    let details = json!({ "defaults": defaults });
+    let (abi, details) = (abi.to_string(), details.to_string());
+    let sections =
+        format!(r#"(@custom "meterchain.abi" {abi:?}) (@custom "meterchain.tables" {details:?})"#);
+    let code = wat::parse_str(STORE_MODULE.replace("SECTIONS", &sections)).unwrap();
+    devnet.write_file("store.wasm", &code);
+    devnet.run_json(&format!(
+        "contract deploy --module store.wasm --account pg --devnet net {options}"
+    ));
+    Abi::from_wasm(&code).unwrap()
+}
+
+type KeyAndValue = (Vec<u8>, Vec<u8>);
+
+fn run_actions(devnet: &TestDevnet, actions: &[(&str, KeyAndValue)]) {
+    let requests = actions.iter().map(|(action, (key, value))| {
+        let args = json!({ "key": hex::encode(key), "value": hex::encode(value) });
+        json!({ "sender": "player0", "contract": "pg", "action": action, "args": args, "max_cpu_us": 50_000 })
+    });
+    let signed = devnet.sign_requests(&Vec::from_iter(requests));
+    for result in devnet.submit_signed("p0", &signed, "?wait=final") {
+        assert_eq!(result["receipt"]["outcome"], "executed", "{result}");
+    }
+}
+
+#[test]
+fn tables_keep_values_exact_and_follow_upgrades() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.run_json("epoch schedule --set deployment_delay_slots=1 --devnet net");
+    let server = PostgresServer::start();
+    let databases = TestDatabase::list_both(&server, &devnet);
+    let _mirrors = (databases.each_ref()).map(|database| database.spawn_mirror(&devnet, ""));
+    let assert_rows = |query: &str, create_expected: &dyn Fn(&TestDatabase) -> Value| {
+        for database in &databases {
+            database.wait_for_height(devnet.get_height("p0"));
+            assert_eq!(
+                json!(database.query(query)),
+                create_expected(database),
+                "{}: {query}",
+                database.0
+            );
+        }
+    };
+    assert_rows(
+        "SELECT count(*) FROM arcade_balances WHERE key = 'player0'",
+        &|_| json!([["1"]]),
+    );
+
+    // The name of each field in the ABI and in SQL, its type and a value.
+    let (long_names, second_column) = (
+        ["x", "y"].map(|end| [LONG_NAME, end].concat()),
+        [&LONG_NAME[2..], "_2"].concat(),
+    );
+    let cases = [
+        ("select", "select", json!("string"), json!(TEXT)),
+        (
+            "Select",
+            "select_2",
+            json!("u64"),
+            json!(u64::MAX.to_string()),
+        ),
+        (
+            "xmin",
+            "xmin_2",
+            json!("u128"),
+            json!(u128::MAX.to_string()),
+        ),
+        ("key", "key_2", json!("i128"), json!(i128::MIN.to_string())),
+        ("_id", "id", json!("i64"), json!(i64::MIN.to_string())),
+        (&long_names[0], LONG_NAME, json!("u128"), json!("100000000")),
+        (&long_names[1], &second_column, json!("u64"), json!("0")),
+        ("flag", "flag", json!("bool"), json!(true)),
+        ("absent", "absent", json!({ "option": "u32" }), json!(null)),
+        (
+            "kind",
+            "kind",
+            json!({ "enum": { "name": "Kind", "variants": ["a", "b"] } }),
+            json!("b"),
+        ),
+        ("tags", "tags", json!({ "list": "string" }), json!([TEXT])),
+    ];
+    let fields = list_fields(&Vec::from_iter(
+        cases.iter().map(|case| (case.0, case.2.clone())),
+    ));
+    let value = Value::from_iter(cases.iter().map(|case| (case.0, case.3.clone())));
+    let create_counters = |count_type: &str| {
+        create_table(
+            "counters",
+            "u8",
+            &list_fields(&[("count", json!(count_type))]),
+        )
+    };
+    let wide_fields = Value::from_iter(
+        (0..400).map(|index| json!({ "name": format!("f{index}"), "type": "u128" })),
+    );
+    let tables = [
+        create_table("class", "string", &fields),
+        create_counters("u32"),
+        create_table("wide", "u8", &wide_fields),
+    ];
+    let abi = deploy_store(&devnet, &tables, json!([]), "");
+    let encode_row =
+        |key: &str, value: &Value| abi.encode_row("class", &json!(key), value).unwrap();
+    let mut nul_value = value.clone();
+    (nul_value["select"], nul_value["tags"]) = (json!("a\0b"), json!(["\0"]));
+    run_actions(
+        &devnet,
+        &[
+            ("set", encode_row(TEXT, &value)),
+            ("set", encode_row("n\0", &nul_value)),
+            ("set", encode_row("n\u{fffd}", &value)),
+            ("set", encode_row("removed", &value)),
+            ("set", (encode_row("undecodable", &value).0, vec![0xff])),
+            ("set", (b"undeclared\0".into(), vec![1])),
+            ("set", (b"wide\0\x01".into(), vec![0xff; 400 * 16])),
+            ("set", (b"counters\0\x01".into(), vec![7, 0, 0, 0])),
+            ("emit", (b"said".into(), encode_row("", &value).1)),
+        ],
+    );
+    run_actions(
+        &devnet,
+        &[
+            ("remove", encode_row("removed", &value)),
+            ("emit", (b"said".into(), vec![0xff])),
+        ],
+    );
+
+    let columns = Vec::from_iter(cases.iter().map(|case| format!(r#""{}""#, case.1))).join(", ");
+    let cells = Value::from_iter(cases.iter().map(|case| convert_to_cell(&case.3)));
+    assert_rows(
+        &format!("SELECT {columns} FROM _pg_class ORDER BY _id LIMIT 1"),
+        &|_| json!([cells]),
+    );
+    let event_columns = columns.replace("key_2", "key");
+    assert_rows(
+        &format!("SELECT {event_columns} FROM _pg_said_events WHERE _data_hex IS NULL"),
+        &|_| json!([cells]),
+    );
+    assert_rows("SELECT data FROM events ORDER BY height", &|_| {
+        json!([[value], ["ff"]])
+    });
+    assert_rows("SELECT value->>'f399' FROM _pg_wide", &|_| {
+        json!([[u128::MAX.to_string()]])
+    });
+    assert_rows(
+        r#"SELECT key, "select", tags, _exact, _value_hex FROM _pg_class ORDER BY _id"#,
+        &|database| {
+            let exact = json!({ "key": "n\0", "select": "a\0b", "tags": ["\0"] });
+            json!([
+                [TEXT, TEXT, [TEXT], null, null],
+                match database.is_sqlite() {
+                    true => json!(["n\0", "a\0b", ["\0"], null, null]),
+                    false => json!(["n\u{fffd}", "a\u{fffd}b", ["\u{fffd}"], exact, null]),
+                },
+                ["n\u{fffd}", TEXT, [TEXT], null, null],
+                ["undecodable", null, null, null, "ff"],
+            ])
+        },
+    );
+
+    // The upgrade appends a field, changes the type of another, and replaces a table by one whose name is taken.
+    for database in &databases {
+        database.query("CREATE VIEW _pg_scores AS SELECT count FROM _pg_counters");
+    }
+    let mut fields = fields;
+    (fields.as_array_mut().unwrap()).push(json!({ "name": "level", "type": "u8" }));
+    let scores = json!({ "name": "scores", "key": [], "value": "u8" });
+    let tables = [
+        create_table("class", "string", &fields),
+        create_counters("string"),
+        scores,
+    ];
+    let defaults = json!([{ "table": "class", "field": "level", "value_hex": "03" }]);
+    deploy_store(
+        &devnet,
+        &tables,
+        defaults,
+        "--allow table:counters --allow table:wide --allow event:said",
+    );
+    run_actions(
+        &devnet,
+        &[
+            ("set", (b"counters\0\x02".into(), vec![1, 0, 0, 0, b'x'])),
+            ("set", (b"scores\0".into(), vec![9])),
+            (
+                "emit",
+                (b"said".into(), [encode_row("", &value).1, vec![5]].concat()),
+            ),
+        ],
+    );
+    assert_rows("SELECT level FROM _pg_class ORDER BY _id", &|_| {
+        json!([["3"], ["3"], ["3"], [null]])
+    });
+    assert_rows(
+        "SELECT flag, level FROM _pg_said_events ORDER BY _height",
+        &|_| json!([["1", null], [null, null], ["1", "5"]]),
+    );
+    assert_rows(
+        "SELECT count, count_old, _value_hex FROM _pg_counters ORDER BY _id",
+        &|_| json!([[null, null, "07000000"], ["x", null, null]]),
+    );
+    assert_rows("SELECT count(*) FROM _pg_wide", &|_| json!([["0"]]));
+    assert_rows(
+        "SELECT value, name FROM _pg_scores_2, meterchain_tables WHERE abi_name = 'scores'",
+        &|_| json!([["9", "_pg_scores_2"]]),
+    );
+}
