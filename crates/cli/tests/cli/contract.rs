@@ -130,9 +130,11 @@ fn new_project_is_tested_deployed_called_and_upgraded() {
         "tx replay --devnet net {}",
         receipt["id"].as_str().unwrap()
     ));
+    // `row` follows the settlement, which scores in one run of six.
+    let committed_row = json!({ "score": "0", "next_guess_time_us": next_time_us.to_string() });
     assert_eq!(
         [&replay["receipt"], &replay["writes"][1]["after"]],
-        [receipt, &row["value"]]
+        [receipt, &committed_row]
     );
     let items = replay["bill"].as_array().unwrap();
     let fuel = items.iter().map(|item| item["fuel"].as_u64().unwrap());
