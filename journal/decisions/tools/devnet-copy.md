@@ -22,3 +22,15 @@ Time is not shifted. Slots are wall-clock time, and contracts keep times in rows
 
 The first version left producers with their default of keeping every block, and they searched their peers for the blocks before the copy without end.
 Nodes of a copy now have a retention budget.
+
+## Measurements
+
+One run each in the dev profile, on two cores of a loaded machine, with one producer. The larger snapshots are from `devnet backfill` of release 0.4.0.
+
+| Entries | Accounts | File | Until the node is ready | Peak memory of the command | `TestChain::from_snapshot` |
+|---|---|---|---|---|---|
+| 45 | 8 | | 4.6 s | | 0.2 s |
+| 2.3 million | 100,000 | 20 MB | 13 s | 208 MB | 1.5 s |
+| 23 million | 1,000,000 | 200 MB | 75 s | 265 MB | 15 s |
+
+The rejoin gate takes 4 s of each start.
