@@ -61,7 +61,7 @@ time, the other I/O thread found no work between two batches, and its wake moder
 | 128 (chosen) | Yes | 50, 110 |
 
 Those are single runs. In two more alternating pairs, with a generator on two cores, the first and the last row gave p99 162 and 148 ms, then 166 and 116 ms.
-A socket took 17 to 21 KiB in these runs, with its feed, its authentication and three row subscriptions, so **the target of 16 KiB is missed** too.
+A socket took 17 to 21 KiB in these runs, with its feed, its authentication and three row subscriptions, but a further socket [takes 9 KiB](gateway-overload.md#memory).
 
 Roofline: each socket needs one TCP write for each block, whatever it holds. In a profile, `sendto` took 49% of the gateway's time, about 11 µs a socket,
 and 29 of those points were the receiving side of the loopback. The feeds took about 5%, and the rest was cache misses in each socket's task. 25,000 sockets

@@ -43,7 +43,7 @@ of those that the node has reached, and only a socket that requires more goes al
 
 Dividing the process by its sockets gave 9 to 23 KiB, and I first blamed authentication. The slope is what a socket costs: from 4,000 to
 18,000 sockets it is 5.6 KiB, and a row of its own adds 1.6. The rest was 65 MB that does not depend on the count. In a later build that
-part was about 180 MB, and I did not find out why. Recent blocks add memory with the rate of actions.
+part was about 180 MB, of which [half is huge pages](gateway-overload.md#memory). Recent blocks add memory with the rate of actions.
 
 ## A burst of reconnections
 
