@@ -230,6 +230,12 @@ pub enum ErrorDetails {
         /// The zero-based index of the checkpoint at which the producer stopped.
         checkpoint_index: u32,
     },
+    /// For an error that a fixed limit causes.
+    #[schema(title = "LimitDetails")]
+    Limit {
+        /// Names the limit and its value.
+        limit: String,
+    },
 }
 
 /// A value that the producer recorded.

@@ -606,6 +606,10 @@ export interface components {
            * @description The zero-based index of the checkpoint at which the producer stopped.
            */
           checkpoint_index: number;
+        }
+      | {
+          /** @description Names the limit and its value. */
+          limit: string;
         };
     /** @description The body of every response with a status of 400 or above. */
     ErrorResponse: {

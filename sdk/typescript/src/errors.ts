@@ -44,7 +44,8 @@ export class ExecutionError extends MeterchainError {
   constructor(receipt: Receipt, isFinal: boolean) {
     const code = receipt.error_details?.name ?? receipt.error_code ?? receipt.outcome;
     const location = isFinal ? `at height ${receipt.height}` : "in the simulation";
-    super(code, `${describeCalls(receipt)} ${receipt.outcome} ${location}: ${code}`);
+    const limit = receipt.error_details?.limit ? ` (${receipt.error_details.limit})` : "";
+    super(code, `${describeCalls(receipt)} ${receipt.outcome} ${location}: ${code}${limit}`);
     this.receipt = receipt;
     this.isFinal = isFinal;
   }

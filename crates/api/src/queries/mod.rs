@@ -9,6 +9,7 @@ pub(crate) mod final_head;
 pub(crate) mod head_state;
 pub(crate) mod indexed_block;
 pub(crate) mod indexes;
+mod limit_text;
 pub(crate) mod postings;
 pub(crate) mod receipts;
 pub(crate) mod state_source;

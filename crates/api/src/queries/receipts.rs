@@ -14,6 +14,7 @@ use serde_json::value::{RawValue, to_raw_value};
 
 use crate::queries::abi_cache::{AbiCache, ReceiptAbi};
 use crate::queries::head_state::HeadState;
+use crate::queries::limit_text::describe_limit;
 
 /// An ABI can turn one byte into 128 bytes of JSON. Beyond this much, a response has hex instead.
 pub const MAX_DECODED_BYTES: usize = 32 << 20;
@@ -365,7 +366,7 @@ impl<'a> ReceiptDecoder<'a> {
             ErrorCode::CpuExceeded { checkpoint_index } => {
                 Some(ErrorDetails::CpuExceeded { checkpoint_index })
             }
-            _ => None,
+            _ => describe_limit(error_code).map(|limit| ErrorDetails::Limit { limit }),
         }
     }
 

@@ -198,6 +198,28 @@ fn node_without_the_history_never_answers_expired() {
 }
 
 #[test]
+fn receipt_names_the_limit_that_its_input_exceeds() {
+    let chain = meterchain_testkit::TestChain::with_genesis(|genesis| {
+        meterchain_testkit::add_timer_contract(genesis, "timer");
+    });
+    let config = crate::server::create_config();
+    crate::server::run_with_chain(config, Default::default(), chain, async |mut server| {
+        let command =
+            meterchain_testkit::TimerCommand::Script(vec![0; 16_380]).schedule_at(0, 0..1);
+        server.finalize_block(&[server
+            .chain
+            .sign_timer_command("player0", "timer", &command)]);
+        let receipt = server.get_json("/v1/blocks/1").await["transactions"][0].take();
+        assert_eq!(receipt["error_code"], "data_limit_exceeded");
+        let limit = receipt["error_details"]["limit"].as_str().unwrap();
+        assert!(
+            limit.contains("scheduled call have at most 16384 bytes"),
+            "{limit}"
+        );
+    });
+}
+
+#[test]
 fn old_receipts_decode_with_their_own_abi_after_an_upgrade() {
     run_test(async |mut server| {
         let transfer = server.sign_arcade_call(
