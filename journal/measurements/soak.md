@@ -48,7 +48,19 @@ beside its sockets, and each node ended with the sockets that it had before the 
 | p99 | Yes | |
 | `state/` | From minute 12 on, it follows the rows | Until then it gains 43 MiB a minute, because it holds ten minutes of writes for past heights. Afterwards it gains under 4 MiB a minute, or about 110 bytes for each new row, and so falls from 875 to 427 bytes per row |
 | Open files | They follow `state/` | Each of its segments of 32 MiB stays open. A node also keeps the last 8 packs that it has read open, and `bench` reads headers at the end of each run |
-| Memory of a node | **No.** It gains 2.5 to 4 MiB a minute after minute 15 | The state cache explains 2.1 MiB of that, since `arcade` keeps minting items. The rest, 10 to 47 MiB in 25 minutes, came mostly in steps of about 30 MiB, and was not traced |
+| Memory of a node | **Not in this run.** It gains 2.5 to 4 MiB a minute after minute 15 | The state cache explains 2.1 MiB of that, since `arcade` keeps minting items. The rest, 10 to 47 MiB in 25 minutes, came mostly in steps of about 30 MiB, and was not traced |
 | Memory of the gateway | From minute 26 on | It gained 80 MiB in the nine minutes after sockets began to be replaced, and 4 MiB in the last 14 |
 
-The run did not reach the limit of the state cache, so it does not show that a node's memory stops there. A leak of up to 2 MiB a minute is not ruled out.
+## With a full state cache
+
+The cache would have needed over two more hours to reach its default of 384 MiB. A second run therefore gave one producer a cache of 32 MiB, and 12,000
+transactions a second over HTTP for 23 minutes. It shared two cores with its generator and at times with other devnets, so it refused 0.8%, and its latency means nothing.
+
+| Minute | 1 | 2 | 4 | 8 | 12 | 16 | 20 | 23 |
+|---|---|---|---|---|---|---|---|---|
+| Anonymous memory, MiB | 520 | 564 | 593 | 594 | 595 | 595 | 595 | 599 |
+| `state/`, MiB | 56 | 115 | 262 | 551 | 807 | 860 | 903 | 953 |
+| Open files other than sockets | 28 | 30 | 35 | 44 | 51 | 53 | 55 | 56 |
+
+Memory stayed between 593 and 600 MiB over the last 13 million transactions. So a producer's execution and storage leak nothing measurable, once the cache is full.
+That run had no peers and no sockets, and so does not explain the untraced steps of the first.
