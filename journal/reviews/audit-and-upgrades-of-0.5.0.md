@@ -15,7 +15,7 @@ timeout of 120 s.
 | `wipe_all_producers` gave the other nodes 5 s to get the last block | By reading | It waits for every node |
 | The faults of consensus files could begin before the last damaged disk had its voting record | By reading | They wait for it |
 
-Afterwards, no run failed: at least 34 with gateways, 4 of the consensus files, 4 of `outage`, 4 of `run` and 3 of `recover`. Some had two cores, syncs of
+Afterwards, no run failed: 36 with gateways, 4 of the consensus files, 4 of `outage`, 5 of `run` and 3 of `recover`. Some had two cores, syncs of
 40 or 100 ms, or all syncs blocked for 1.5 or 4 s in every 23 s. `recover --clock-step` passed before and after.
 
 A short run also fails if a promise was never exercised. The lowest count in any run was 94 checks, for deferred draws.
@@ -63,5 +63,13 @@ their patch, and fail with it. The script ran the first half, and its commands f
 | Outdated, or ended at a correct refusal | | 5 |
 | Shows a [known limit](../bugs/limits/receipt-before-storage.md) | | 1 |
 | Not run: needs release 0.2.0, or over 7 minutes | | 6 |
-| Set-up failed on the busy machine: a lagging follower with 15,000 sockets, and a follower that needs a slot for each block | | 2 |
-| **Failed:** 10,000 players resume their feeds, and 4,080 results take over 10 s | | 1 |
+| Depends on the machine's speed, and is listed below | | 3 |
+
+Each of those three ran twice, first at a load average of about 140 and then at up to 90. None had a control run, so the machine and a regression
+cannot be told apart. They need a quiet machine.
+
+| Script | First run | Second run |
+|---|---|---|
+| A follower with 15,000 sockets is paused for 3 s | The set-up failed | **Failed:** the median latency stayed above 2 s for 60 s, and 221,590 calls got no result |
+| 10,000 players resume their feeds | **Failed:** p99 of 22 s | Passed, with a p99 of 1.0 s for results |
+| A follower that needs a slot for each block is paused | The set-up failed | The set-up failed |
