@@ -70,6 +70,6 @@ cannot be told apart. They need a quiet machine.
 
 | Script | First run | Second run |
 |---|---|---|
-| A follower with 15,000 sockets is paused for 3 s | The set-up failed | **Failed:** the median latency stayed above 2 s for 60 s, and 221,590 calls got no result |
+| A follower with 15,000 sockets is paused for 3 s | The set-up failed | **Failed:** the median latency stayed above 2 s for 60 s, and 221,590 calls got no result. It had reached 10 s before the pause, so the follower's one core was already overloaded |
 | 10,000 players resume their feeds | **Failed:** p99 of 22 s | Passed, with a p99 of 1.0 s for results |
 | A follower that needs a slot for each block is paused | The set-up failed | The set-up failed |
