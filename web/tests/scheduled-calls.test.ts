@@ -54,7 +54,7 @@ beforeAll(async () => {
   return () => browser.close();
 });
 
-test("pending calls are listed with their failed attempt and the reason why they wait", async () => {
+test("pending calls are listed with their failed attempt and why they wait, until cancelled", async () => {
   const client = new Client(devnet.urls, { retryTimeoutMs: 60_000 });
   const alarm = await client.loadContract("alarm", ABI);
   await alarm.callAction(await client.getDevnetSigner("player1"), "start", {});
@@ -80,4 +80,7 @@ test("pending calls are listed with their failed attempt and the reason why they
   await saveScreenshot(page, "scheduled-calls");
   await rows.first().getByRole("link").click();
   await expectText(getField(page, "Sender")).toBe("Scheduled by the contract under key 1");
+
+  await devnet.runCommand("contract cancel-scheduled alarm ring 1");
+  expect((await client.listScheduledCalls("alarm")).calls).toMatchObject([{ key: MAX_U64 }]);
 });
