@@ -107,12 +107,15 @@ No call failed, no slot was missed and every player's transaction executed.
 | 4 producers, development build, three alternating runs | 1,000 a second in HTTP batches | 285–293, 529–538 ms | 352–369, 678–696 ms | 64 to 68 s |
 | 4 producers, release build, one run | The same | 282, 526 ms | 304, 610 ms | 38 s |
 | 1 producer, development build, three alternating runs | 4,000 a second in HTTP batches | 295–306, 526–533 ms | 415–444, 676–730 ms | 30 to 44 s |
-| 1 producer, release build, two runs without calls and four with | 4,000 a second on 1,000 sockets | 283–303, 521–541 ms | 340–349, 658–672 ms | 17 s, in one other run |
+| 1 producer, release build, three runs without calls and five with | 4,000 a second on 1,000 sockets | 283–303, 521–552 ms | 335–349, 658–672 ms | 17 s, in one other run |
 | The same, one run | The same from uniform instead of Zipf senders | | 309, 536 ms | |
 
 So on shared cores a backlog does slow players, mostly the busiest senders. Blocks were sealed and final on time, and 60 idle senders got
 their receipts 18 to 66 ms after the slot. My guess, which I did not confirm, is that preempted runs make a busy sender *suspect*, so that its
 calls in the last part of a slot wait for the next block. My first guess was late hashing, which the logs ruled out.
+
+If every leader runs only the mandatory share, which `scheduled_cost -- 100000 1 1 21` does, a block holds 23 calls and all take 4,348 blocks, or 36 minutes.
+A dishonest leader thus only wastes its own turn: it can postpone calls beyond the share to the next block, but skip none.
 
 100 calls ran in the block of their slot. `season` paid 10,000 players in 4 blocks on one producer and in 11 on four, without changing the players' latency.
 
