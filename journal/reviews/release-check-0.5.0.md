@@ -27,13 +27,17 @@ The checker reported each of 18 violations that were planted in a record, one fo
 
 ## Runs
 
-Each had two gateways, lasted 60 to 130 s, and shared 3 to 7 cores of a busy machine, so no timing here is a measurement.
+Each had two gateways, lasted 60 to 140 s, and shared 3 to 7 cores of a busy machine, so no timing here is a measurement.
 
 | Build | Runs | Faults | Receipts | Modelled | Results that clients got |
 |---|---|---|---|---|---|
 | 413bab4d | Nodes fail; followers and gateways fail; four regions fail; overload | 47 | 766,171 | 156,704 | 169,902 |
 | With postponements, and then the mirror | Overload; with the mirror and the Python client | 28 | 622,088 | 104,806 | 119,137 |
 | f82a8a06, and then the mirror | Overload with failing gateways and followers; four regions, thin links and packet loss | 23 | 667,556 | 87,933 | 91,436 |
+| 02f8e228, with the mirror and the Python client | Nodes and gateways fail in overload; four regions, thin links and packet loss | 27 | 736,870 | 92,702 | 95,322 |
+
+In the last run, no block became final for 9 s: one region was paused just as another restarted, so the quorum needed producers that were still catching up.
+Overload beside dead followers also cost time. In the worst burst, 57% of 210,000 calls with a lifetime of 10 s got no receipt from a gateway.
 
 ## Findings
 
@@ -44,7 +48,7 @@ Each had two gateways, lasted 60 to 130 s, and shared 3 to 7 cores of a busy mac
 | A gateway's failed lookup had the status 500 with the code `overloaded` | Fixed in 0e1964d4 |
 | A gateway that sheds load refuses a copy of a transaction that it has reported as final | Documented. That request admits nothing |
 | P4 did not say that a settlement which overflows uses its ticket up | It does now |
-| Refusals that depend on the state, in responses with `Meterchain-Stale: true`, which [the previous check](promises-with-gateways-and-game-features.md) left open | No violation. The header is read when the response is written, and the refusal at admission. In each of the 14 cases, either the request had waited for finality, or it took 0.8 to 8 s on a node that was fresh just before. None came from a block that was already stale |
+| Refusals that depend on the state, in responses with `Meterchain-Stale: true`, which [the previous check](promises-with-gateways-and-game-features.md) left open | No violation. The header is read when the response is written, and the refusal at admission. In 16 of 17 cases, either the request had waited for finality, or it took 0.6 to 8.4 s on a node that was fresh just before. In the other, a stale gateway passed on the refusal of a current follower, 17 blocks ahead of it |
 
 ## Early votes
 
@@ -76,7 +80,7 @@ still passed, so they never reach the schedule that needs it. That fix still has
 | The fuzzer accepts 400 from `listScheduledCalls` | Needed: a schema cannot say that `key` needs `action`, or what a cursor holds. It would also accept a 400 for a valid request. Other tests cover the page and the cursor |
 
 The tests that were replaced for this release's reliability are as strict: the audit's waits for followers and for rejoined disks, the polls behind HAProxy, the network tests' schedule,
-the client's seeded jitter, the replay of a day, and the conformance cases that expect a refusal. The expected failure at 1 Mbit/s became an ordinary test with the same seeds.
+the client's seeded jitter, the replay of a day, the row that a replayed guess is compared with, and the conformance cases that expect a refusal. The expected failure at 1 Mbit/s became an ordinary test with the same seeds.
 The audit has one new exemption, for the blocks that index older accounts' keys, which do write.
 
 ## Open bugs
