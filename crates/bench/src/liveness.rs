@@ -78,9 +78,9 @@ impl Liveness {
         !remaining.is_zero()
     }
 
-    /// Continues with a node that has failed a check, because no other is better.
+    /// Continues with a node that has failed a check, because no other is better. The timeouts do not
+    /// grow, so that the player leaves soon after one is.
     pub fn keep_connection(&mut self, now: Instant) {
-        self.failure_count = self.failure_count.saturating_add(1);
         self.is_probing = false;
         self.restart_timer(true, now);
     }

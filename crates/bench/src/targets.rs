@@ -33,8 +33,8 @@ pub(crate) struct Target {
     /// Whether it takes new requests and sockets.
     is_healthy: watch::Sender<bool>,
     was_probed: AtomicBool,
-    /// Whether its latest block was recent enough for a waiting player at the last probe.
-    is_current: AtomicBool,
+    /// The age of its latest block at the last probe, or `u64::MAX` if that has failed.
+    age_ms: AtomicU64,
 }
 
 impl Target {
@@ -112,7 +112,7 @@ impl Targets {
             connections: Mutex::default(),
             is_healthy: watch::Sender::new(false),
             was_probed: AtomicBool::new(false),
-            is_current: AtomicBool::new(false),
+            age_ms: AtomicU64::new(u64::MAX),
         };
         let targets = Arc::new(Self {
             targets: Vec::from_iter(nodes.iter().chain(fallback_nodes).map(create_target)),
@@ -141,12 +141,16 @@ impl Targets {
             .or_else(|| may_fall_back.then(|| rotation.find_healthy(fallback, excluded))?)
     }
 
-    /// Returns whether a client would gain by leaving `target` for another node.
+    /// Returns whether a client would gain by leaving `target` for another node. While a region is
+    /// lost, all nodes can be late, and a cut-off one is later still.
     pub fn has_better_target(&self, target: &Target) -> bool {
+        let tolerance_ms = MAX_BLOCK_AGE.as_millis() as u64;
+        let own_age_ms = target.age_ms.load(Ordering::Relaxed);
+        let max_age_ms = tolerance_ms.max(own_age_ms.saturating_sub(tolerance_ms));
         self.targets.iter().any(|other| {
             !std::ptr::eq(other, target)
                 && other.is_healthy()
-                && other.is_current.load(Ordering::Relaxed)
+                && other.age_ms.load(Ordering::Relaxed) < max_age_ms
         })
     }
 
@@ -206,9 +210,8 @@ impl Targets {
                 }
                 progressed_at.elapsed() < STALL_TIMEOUT
             });
-            let is_current = (status.as_ref())
-                .is_ok_and(|status| Duration::from_millis(status.age_ms) < MAX_BLOCK_AGE);
-            target.is_current.store(is_current, Ordering::Relaxed);
+            let age_ms = status.as_ref().map_or(u64::MAX, |status| status.age_ms);
+            target.age_ms.store(age_ms, Ordering::Relaxed);
             let is_healthy = is_alive && status.is_ok_and(|status| status.ready);
             let has_changed = target.set_healthy(is_healthy);
             if !target.was_probed.swap(true, Ordering::Relaxed) || has_changed && is_healthy {
@@ -228,10 +231,12 @@ mod tests {
     use crate::mock_node::start_late_mock_node;
 
     #[tokio::test]
-    async fn only_another_node_with_a_recent_block_is_better() {
+    async fn only_another_node_with_a_recent_or_much_later_block_is_better() {
         for (ages_ms, expected) in [
             ([3_000, 3_000], [false, false]),
             ([3_000, 0], [true, false]),
+            ([3_000, 2_500], [false, false]),
+            ([3_000, 1_500], [true, false]),
         ] {
             let nodes = ages_ms.map(|age_ms| start_late_mock_node(Router::new(), age_ms));
             let nodes = futures::future::join_all(nodes).await;

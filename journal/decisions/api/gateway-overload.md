@@ -46,6 +46,9 @@ beside 3,000 calls and 2,500 reads a second, for which the gateway needs 0.65 co
 The new `bench` stays while no other node is current. The TypeScript client cannot know that: it only keeps its longer timeouts while its node is late, which took ten moves on two late nodes from 11 handshakes to 2.
 It still leaves a gateway that is slow to answer a probe, so the row with the old `bench` is the nearer one for it. The gateway's changes for causes 2 to 4 were not measured one by one.
 
+At first only a node with a block under 0.9 s old counted as better, and each stay lengthened the timeouts. When a loaded network lost a region, that region's players
+stayed until their cut-off followers dismissed them all at once, and some then waited 23 s. A node that is 0.9 s ahead now counts too, and the timeouts stay. That run was not repeated.
+
 At 0.45 cores only the shared row is late, by up to 1.5 s. **Below that, few calls get through:** a third at 0.3 cores, and a few percent at 0.2. Refusing is not cheap enough, since `bench` repeated each read
 two to four times, and the level falls to 0 within 0.1 s, which admits a backlog of reads. Under the old gateway a throttle of 10 s cost less, because all calls were still final in the end.
 
