@@ -166,7 +166,9 @@ async fn run_session(
         total_row_count += copied_row_count;
         let lag = client.get_min_height().saturating_sub(height);
         if next.is_complete && !cursor.is_complete {
-            tracing::info!("all tables are complete at height {height}");
+            tracing::info!(
+                "all tables are complete at height {height}; {total_row_count} rows copied"
+            );
             total_row_count = 0;
         } else if report_time.elapsed() >= REPORT_INTERVAL
             && (!next.is_complete || lag > MAX_QUIET_LAG_BLOCKS)

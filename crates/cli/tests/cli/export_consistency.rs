@@ -7,6 +7,7 @@ use serde_json::json;
 
 use crate::export::{read_csv, recover_at_height_2};
 use crate::intercepted_requests::{Reply, run_intercepted};
+use crate::mirror::test_database::TestDatabase;
 use crate::support::{TestDevnet, Workspace};
 use crate::upgrade_checks::{deploy_source, fill_rows, start_contract_devnet};
 
@@ -204,6 +205,26 @@ fn retried_call_has_the_row_and_the_events_of_its_original_sender() {
         );
     }
     assert_eq!(run_json("export events --output all.csv")["row_count"], 1);
+
+    // A mirror must not stop if no node has the first attempt.
+    let height = devnet.get_height("p0");
+    for (is_pruned, expected_sender) in [(false, "player0"), (true, "player1")] {
+        let path = devnet.get_path(format!("{expected_sender}.db"));
+        let database = TestDatabase(format!("sqlite:{}", path.display()));
+        let range = format!("--from-height 1 --until-height {height}");
+        let command = format!("export follow --database {} {range}", database.0);
+        run_intercepted(&devnet, &command, |path| {
+            match is_pruned && path.starts_with("/v1/transactions/") {
+                true => Reply::Json(json!({ "error": { "code": "history_unavailable" } })),
+                false => Reply::Forward(devnet.get_url("p0")),
+            }
+        })
+        .expect_success();
+        assert_eq!(
+            database.query(r#"SELECT _sender, "to" FROM vault_paid_events"#),
+            [[expected_sender, "player0"]]
+        );
+    }
 
     // The events of another contract need no block of the first attempt.
     run_intercepted(

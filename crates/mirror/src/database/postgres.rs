@@ -24,14 +24,17 @@ pub const NAMES_QUERY: &str = "
     WITH schema AS (SELECT oid FROM pg_namespace WHERE nspname = current_schema())
     SELECT relname::text FROM pg_class WHERE relnamespace IN (TABLE schema)
     UNION SELECT typname::text FROM pg_type WHERE typnamespace IN (TABLE schema)";
-/// Every deletion is by the primary key, whatever the statistics of a growing table say. The timeout
-/// frees the cursor for another mirror if this one is paused.
+/// Every deletion is by the primary key, whatever the statistics of a growing table say. The other
+/// settings unlock the cursor if this connection is cut off, which by default takes two hours.
 const TRANSACTION_START: &str = "
     BEGIN ISOLATION LEVEL READ COMMITTED;
     SET LOCAL enable_seqscan = off;
     SET LOCAL enable_bitmapscan = off;
     SET LOCAL jit = off;
     SET LOCAL plan_cache_mode = force_generic_plan;
+    SET LOCAL tcp_keepalives_idle = 15;
+    SET LOCAL tcp_keepalives_interval = 5;
+    SET LOCAL tcp_keepalives_count = 3;
     SET LOCAL idle_in_transaction_session_timeout = '30s'";
 /// Of two mirrors that start on an empty database, the second then finds the tables.
 const CREATION_LOCK: &str = "SELECT pg_advisory_xact_lock(hashtext('meterchain_cursor'))";

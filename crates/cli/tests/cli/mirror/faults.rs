@@ -1,11 +1,14 @@
 //! Mirrors through kills, outages and recoveries.
 
+use std::time::Duration;
+
 use rustix::process::Signal;
 use serde_json::json;
 
 use super::postgres_server::PostgresServer;
 use super::test_database::TestDatabase;
 use crate::export::recover_at_height_2;
+use crate::intercepted_requests::{Reply, intercept_requests};
 use crate::support::{Process, TestDevnet, create_request, get_json, wait_until};
 
 /// Adds, changes and removes rows. Of its 2,000 items, about 20 have an event.
@@ -129,5 +132,40 @@ fn recovery_replaces_the_abandoned_blocks_and_a_gap_is_copied_again() {
         assert!(database.assert_arcade_matches(&devnet, "p0", 3) > 0);
         let cursor = database.query("SELECT incarnation, first_height FROM meterchain_cursor");
         assert_eq!(json!(cursor), json!([["2", "3"]]));
+    }
+}
+
+#[test]
+fn copy_spans_transactions_and_writes_and_resumes_after_a_failure() {
+    /// Longer than one transaction copies, so that each page gets its own.
+    const PAGE_DELAY: Duration = Duration::from_millis(500);
+    let devnet = TestDevnet::start("--producers 1 --accounts 2500");
+    let server = PostgresServer::start();
+    for database in TestDatabase::list_both(&server, &devnet) {
+        let mut cursors = Vec::new();
+        let select_reply = |path: &str| {
+            if path.contains("/balances/rows") {
+                cursors.push(path.split_once("cursor=").unwrap().1.to_owned());
+                if cursors.len() == 2 {
+                    return Reply::Status(500);
+                }
+                // These are the first and the last player in key order.
+                let transfer = json!({ "to": "player999", "amount": 1 });
+                let signed =
+                    devnet.sign_requests(&[create_request("player0", "transfer", transfer)]);
+                devnet.submit_signed("p0", &signed, "?wait=final");
+                std::thread::sleep(PAGE_DELAY);
+            }
+            Reply::Forward(devnet.get_url("p0"))
+        };
+        let run_mirror = |options: &str| database.spawn_mirror(&devnet, options).wait_for_exit();
+        let first_height = devnet.get_height("p0") + 1;
+        let options = format!("--from-height {first_height} --until-height 0");
+        intercept_requests(&options, run_mirror, select_reply).expect_success();
+        assert_eq!(cursors.len(), 4, "{cursors:?}");
+        assert_eq!(cursors[1], cursors[2]);
+        database.assert_arcade_matches(&devnet, "p0", first_height);
+        run_mirror(&format!("--until-height {}", devnet.get_height("p0"))).expect_success();
+        database.assert_arcade_matches(&devnet, "p0", first_height);
     }
 }

@@ -4,4 +4,4 @@ mod connections;
 mod faults;
 mod postgres_server;
 mod tables;
-mod test_database;
+pub mod test_database;
