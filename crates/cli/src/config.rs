@@ -265,14 +265,20 @@ fn list_notes(
 }
 
 fn render_unit(config_path: &Path, user: Name) -> anyhow::Result<String> {
-    let (data_directory, archive) = match load_role_config(config_path)? {
-        RoleConfig::Node(config) => (config.data_directory, config.archive),
-        RoleConfig::Gateway(config) => (config.data_directory, None),
+    let (data_directory, record_directory, archive) = match load_role_config(config_path)? {
+        RoleConfig::Node(config) => (
+            config.data_directory,
+            config.record_directory,
+            config.archive,
+        ),
+        RoleConfig::Gateway(config) => (config.data_directory, None, None),
     };
     let mut writable_paths = quote_unit_path(&data_directory)?;
     let archive = archive.filter(|archive| !archive.read_only);
-    if let Some(directory) = archive.and_then(|archive| archive.directory) {
-        // With the prefix, the node also starts while the archive's volume is not mounted.
+    for directory in
+        (archive.and_then(|archive| archive.directory).into_iter()).chain(record_directory)
+    {
+        // With the prefix, the node also starts while that volume is not mounted.
         writable_paths += &quote_unit_path(&directory)?.replacen('"', " \"-", 1);
     }
     Ok(format!(

@@ -51,6 +51,9 @@ fn producer_with_mounted_secrets_creates_its_chain_once_and_resumes_it() {
     run_chain_command("create").expect_failure("cannot open record_directory");
     fs::create_dir(devnet.get_path("records")).unwrap();
     run_chain_command("create").expect_success();
+    let unit = devnet.run_command("config systemd net/nodes/p0/config.toml");
+    let is_writable = |line: &str| line.starts_with("ReadWritePaths=") && line.contains("/records");
+    assert!(unit.stdout.lines().any(is_writable), "{unit:?}");
     devnet.run_verb("start p0");
     devnet.wait_for_height("p0", 2);
 
