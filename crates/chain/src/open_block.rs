@@ -24,12 +24,15 @@ use crate::commit_log::WriteCounts;
 use crate::error::find_differing_field;
 use crate::execution::Environment;
 use crate::execution::check_draw_entry;
-use crate::executor::MAX_RUN_AHEAD;
 use crate::key_holders::backfill_key_index;
 use crate::scheduled::DueCalls;
 use crate::ticket_queue::TicketQueue;
 use crate::versioned_map::{Position, Reader};
 use crate::{BlockError, Chain, ChainState, InvalidBlock, records};
+
+/// Workers start a transaction at most this far before its turn. Discarded runs shorten the
+/// distance, which bounds the work that one wrong prediction invalidates.
+pub(crate) const MAX_RUN_AHEAD: usize = 512;
 
 /// The key table has at least this capacity, because a full block can follow an empty one.
 const MIN_EXPECTED_KEY_COUNT: usize = 2_048;

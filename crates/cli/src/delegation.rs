@@ -3,9 +3,10 @@
 use anyhow::ensure;
 use meterchain_types::{CallScope, Name, Role, ScopeEntry, Sponsorship, SystemAction};
 
+use crate::call::Call;
 use crate::output::Output;
 use crate::preflight::replaced_state::attach_account_base;
-use crate::submit::{Call, Checks, SubmitOptions};
+use crate::submit::{Checks, SubmitOptions};
 
 #[derive(clap::Subcommand)]
 pub enum AccountRightsCommand {

@@ -8,8 +8,9 @@ use meterchain_crypto::deal_draw_keys;
 use meterchain_types::{DrawKeys, Name, Producer, Rules, SystemAction, compute_producers_hash};
 use tokio::time::{sleep, timeout};
 
+use crate::call::Call;
 use crate::options::Network;
-use crate::submit::{Call, SubmitOptions};
+use crate::submit::SubmitOptions;
 
 /// How long `epoch schedule` waits for an epoch that starts at once.
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(30);

@@ -9,6 +9,7 @@ use meterchain_types::{
     EpochConfig, Name, Parameters, Producer, Rules, SystemAction, Version, compute_epoch_base,
 };
 
+use crate::call::Call;
 use crate::draw_keys::{
     create_dealing_call, deal_after_upgrade, deal_to_next_producers, has_deferred_draws,
 };
@@ -18,7 +19,7 @@ use crate::parameters::ParameterOptions;
 use crate::preflight::Overrides;
 use crate::preflight::replaced_state::describe_epochs;
 use crate::public_key::ProducerRecord;
-use crate::submit::{Call, Checks, SubmitOptions};
+use crate::submit::{Checks, SubmitOptions};
 
 #[derive(clap::Subcommand)]
 pub enum EpochCommand {

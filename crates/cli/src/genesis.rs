@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use serde_json::json;
 
 use crate::account_file::{AccountFile, AccountRow, Column};
-use crate::contract::{check_deployed_module, check_overflow_protection};
+use crate::contract::module::{check_deployed_module, check_overflow_protection};
 use crate::files::create_new_file;
 use crate::options::{get_majority, parse_assignment};
 use crate::output::Output;

@@ -5,6 +5,7 @@ mod account_file;
 mod allocator;
 mod backup;
 mod bench;
+mod call;
 mod chain;
 mod config;
 mod contract;
@@ -33,6 +34,7 @@ mod runtime;
 mod state;
 mod submit;
 mod time;
+mod tracer;
 mod tx;
 mod verify;
 

@@ -14,14 +14,14 @@ use meterchain_types::{
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::contract::{finish_deployment, is_recent_deployment};
+use crate::call::Call;
+use crate::contract::activation::{finish_deployment, is_recent_deployment};
 use crate::files::{create_new_file, read_json_file};
 use crate::options::Network;
 use crate::output::Output;
 use crate::preflight::replaced_state::{ReplacedState, check_unchanged};
 use crate::preflight::{Change, Overrides, check_call};
 use crate::receipt::submit_transaction;
-use crate::submit::Call;
 use crate::time::format_slot_time;
 
 /// The longest lifetime, less a margin for the nodes' final slot lagging behind the clock.

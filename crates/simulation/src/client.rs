@@ -18,9 +18,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::LosingPath;
+use crate::addresses::get_machine_name;
 use crate::checker::Checker;
 use crate::cluster::studio::is_revocable;
-use crate::machine::Machine;
 use crate::scenario::{PADDED_PLAYER_COUNT, PLAYER_COUNT};
 
 /// Longer than any run, so that only a transaction with a deliberately short lifetime expires.
@@ -189,7 +189,7 @@ impl TransactionGenerator {
         let epoch = &head.epoch;
         let activation_height = head.header.height + self.rng.random_range(0..5);
         let producers =
-            Vec::from_iter(indexes.map(|index| create_producer(&Machine::get_name(index))));
+            Vec::from_iter(indexes.map(|index| create_producer(&get_machine_name(index))));
         let (protocol_version, parameters) = (PROTOCOL_VERSION, epoch.parameters.clone());
         let action = match head.get_draw_keys(epoch).unwrap() {
             Some(keys) => SystemAction::ChangeEpoch {

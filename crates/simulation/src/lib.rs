@@ -4,6 +4,7 @@
 //! promises after every block, then heals all faults and requires progress. The same scenario
 //! always gives the same run. `docs/internals/simulation.md` lists the faults and the checks.
 
+mod addresses;
 mod byzantine;
 mod checker;
 mod client;

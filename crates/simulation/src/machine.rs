@@ -1,6 +1,5 @@
 //! The hardware of one node, which outlives its processes.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, SystemTime};
@@ -12,12 +11,10 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::addresses::get_machine_name;
 use crate::downlink::Downlink;
 use crate::observation::Monitor;
 use crate::runtime::{WakeQueue, get_work_times, is_task_thread};
-
-pub(crate) const MESH_PORT: u16 = 9000;
-pub(crate) const RELAY_PORT: u16 = 9001;
 
 /// Clones share their contents.
 #[derive(Clone, Default)]
@@ -155,7 +152,7 @@ impl Machine {
     ) -> Self {
         Self {
             index,
-            name: Self::get_name(index),
+            name: get_machine_name(index),
             rng: Mutex::new(ChaCha8Rng::from_rng(&mut clock)),
             clock,
             wake_queue,
@@ -171,15 +168,6 @@ impl Machine {
             idle_times: Mutex::new([SystemTime::UNIX_EPOCH; 2]),
             downlink: Mutex::default(),
         }
-    }
-
-    pub fn get_name(index: usize) -> String {
-        format!("p{index}")
-    }
-
-    /// Returns an address in the range reserved for documentation. It exists only in memory.
-    pub fn get_address(index: usize, port: u16) -> SocketAddr {
-        SocketAddr::from(([192, 0, 2, index as u8 + 1], port))
     }
 
     pub fn get_disk(&self) -> Disk {

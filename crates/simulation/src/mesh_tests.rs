@@ -11,8 +11,9 @@ use meterchain_transport::NetworkKeys;
 use meterchain_types::{EpochConfig, Hash};
 
 use crate::Scenario;
+use crate::addresses::{MESH_PORT, get_machine_address};
 use crate::checker::Checker;
-use crate::machine::{Conditions, MESH_PORT, Machine};
+use crate::machine::{Conditions, Machine};
 use crate::runtime::{ProcessContext, SimulatedNetwork, WakeQueue};
 
 /// Returns whether a message arrives within `timeout_s` of simulated time after the second producer starts.
@@ -50,7 +51,7 @@ fn is_connection_established(
                 chain_id: Hash::ZERO,
                 keys: derive_producer_keys(&machine.name),
                 network_keys: NetworkKeys::new(&[[7; 32]]),
-                listen_address: Machine::get_address(index, MESH_PORT),
+                listen_address: get_machine_address(index, MESH_PORT),
                 peer_addresses,
                 peer_filter: machine.clone(),
                 clocks: machine.get_clocks(),

@@ -19,8 +19,9 @@ use meterchain_transport::NetworkKeys;
 use meterchain_types::{FinalBlock, Genesis};
 use parking_lot::Mutex;
 
+use crate::addresses::{MESH_PORT, RELAY_PORT, get_machine_address};
 use crate::checker::SharedChecker;
-use crate::machine::{MESH_PORT, Machine, RELAY_PORT};
+use crate::machine::Machine;
 use crate::runtime::ProcessContext;
 use crate::scenario::Scenario;
 
@@ -232,12 +233,12 @@ impl NodeProcess {
 
 fn create_config(machine: &Machine, scenario: &Scenario) -> NodeConfig {
     let relay = RelayConfig {
-        listen_address: Machine::get_address(machine.index, RELAY_PORT),
+        listen_address: get_machine_address(machine.index, RELAY_PORT),
         advertised_address: None,
         network_key_file: PathBuf::new(),
         seeds: scenario
             .list_key_holders()
-            .map(|index| Machine::get_address(index, RELAY_PORT).to_string())
+            .map(|index| get_machine_address(index, RELAY_PORT).to_string())
             .collect(),
     };
     let mut config = NodeConfig::new(machine.name.clone(), PathBuf::new(), PathBuf::new(), relay);
@@ -246,7 +247,7 @@ fn create_config(machine: &Machine, scenario: &Scenario) -> NodeConfig {
         .contains(&machine.index)
         .then(|| ProducerConfig {
             key_file: PathBuf::new(),
-            listen_address: Machine::get_address(machine.index, MESH_PORT),
+            listen_address: get_machine_address(machine.index, MESH_PORT),
             peers: scenario.list_mesh_addresses(machine.index),
         });
     // The default capacity depends on the host's number of cores.

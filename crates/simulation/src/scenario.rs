@@ -11,9 +11,9 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::addresses::{MESH_PORT, get_machine_address, get_machine_name};
 use crate::cluster::studio::add_studio;
 use crate::coin::add_coin_contract;
-use crate::machine::{MESH_PORT, Machine};
 use crate::{Attack, LosingPath, Topology, VotingStyle};
 
 pub(crate) const PLAYER_COUNT: usize = 8;
@@ -448,8 +448,8 @@ impl Scenario {
     pub(crate) fn list_mesh_addresses(&self, machine_index: usize) -> BTreeMap<Name, String> {
         let create_entry = |index| {
             (
-                parse_name(&Machine::get_name(index)),
-                Machine::get_address(index, MESH_PORT).to_string(),
+                parse_name(&get_machine_name(index)),
+                get_machine_address(index, MESH_PORT).to_string(),
             )
         };
         (0..self.producer_count.max(machine_index))

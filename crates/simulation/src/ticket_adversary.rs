@@ -12,7 +12,7 @@ use meterchain_testkit::derive_producer_keys;
 use meterchain_types::{Block, EpochConfig, Hash, Input, SystemAction, ThresholdSignature, Ticket};
 use tokio::sync::Notify;
 
-use crate::machine::Machine;
+use crate::addresses::get_machine_name;
 
 /// A block's tickets, from their commit to their settlement.
 #[derive(Default)]
@@ -61,7 +61,7 @@ impl TicketAdversary {
             .expect("a final block has dealt the keys");
         let voters = epoch.list_voters();
         let find_voter = |index| {
-            let name = Machine::get_name(index);
+            let name = get_machine_name(index);
             let voter_index = voters
                 .iter()
                 .position(|voter| voter.name.as_str() == name)?;

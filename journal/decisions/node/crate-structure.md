@@ -46,3 +46,16 @@ Advisories applied to `lru` and `eventsource-stream`. The first was updated, and
 fixed release. With the RustSec database of 2027-01-01, `cargo audit` then reported only three crates that are unmaintained: `chrono`,
 `humantime` and `paste`. `scripts/test advisories` is not among the default steps, because it needs GitHub and npm's
 advisory endpoint, and the other steps need only package registries.
+
+## Cycles after protocol 5
+
+The work on protocol 5 left 15 import cycles of more than three files, the largest with 18. Eleven were opened by moving a constant, a type or a few functions
+below their users, or by passing a function what it reads instead of their owner. `ledger/mod.rs` (741 lines) and `fork_choice/mod.rs` (620) were split by job. Four remain:
+
+| Cycle | Why |
+|---|---|
+| 11 files around the API's `Context` | A row feed's members hold their `Caller`, which holds the `Context`, which owns the feeds. No move opens that |
+| 8 files around the gateway's `Shared` | Each queue is in one file with the task that drains it. Moving the queues out should open it, and was not built |
+| 5 and 4 files of the TypeScript client | They close only through `import type` |
+
+No package in the lists of the registries that the tests use has the RustSec database, so `advisories` stays outside the default steps.

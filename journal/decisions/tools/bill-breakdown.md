@@ -16,3 +16,9 @@ Prices have tiers, so a resource has no single price. Each row gets what it adde
 cold key costs 40 times the eighth. Events are an exception, because they are charged together at the end.
 
 The tracer had left four methods of the host at their defaults, which a replay never needs but a test can. It now passes on all, and a lint keeps it so.
+
+## The cost without a tracer
+
+`execution_cost arcade 1` in release builds, alternately without and with the change, on a loaded machine. The median CPU time of a replayed transaction
+over 12 runs each was 26.1 µs (22.2 to 28.8) without and 26.6 µs (20.8 to 29.5) with it. In the first four pairs the change was slower three times, by 10 to 14%;
+in the other 8 the medians were 26.1 and 25.5 µs. The machine has no instruction counters, so these runs cannot exclude a few percent.

@@ -25,7 +25,6 @@ use meterchain_types::{LocalFault, Receipt};
 
 use self::graph::{Planner, is_one_chain};
 use self::sampler::Sampler;
-pub(crate) use self::segment::MAX_RUN_AHEAD;
 use self::segment::Segment;
 use crate::BlockError;
 use crate::batch::{Attempt, Batch};

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use crossbeam_utils::CachePadded;
 
-use super::MAX_RUN_AHEAD;
+use crate::open_block::MAX_RUN_AHEAD;
 
 const WORD_BITS: usize = 64;
 /// The words that can have an open task.

@@ -10,12 +10,9 @@ use super::graph::Planner;
 use super::schedule::{POLL_COUNT, Schedule, TaskStatus, poll_briefly};
 use super::{FinishedRun, GROUP_LENGTH};
 use crate::batch::Batch;
-use crate::open_block::SharedBlock;
+use crate::open_block::{MAX_RUN_AHEAD, SharedBlock};
 use crate::versioned_map::Position;
 
-/// Workers start a transaction at most this far before its turn. Discarded runs shorten the
-/// distance, which bounds the work that one wrong prediction invalidates.
-pub(crate) const MAX_RUN_AHEAD: usize = 512;
 const MIN_RUN_AHEAD: usize = 64;
 /// This much fuel of discarded runs takes one from the distance, and each used result adds one.
 const WASTED_FUEL_PER_STEP: u64 = 100_000;

@@ -12,6 +12,7 @@ use super::schedule::TaskStatus::{self, *};
 use super::*;
 use crate::Chain;
 use crate::execution::{Environment, TransactionRun};
+use crate::open_block::MAX_RUN_AHEAD;
 use crate::open_block::OpenBlock;
 
 const CHECKPOINT_NS: u64 = 100_000;

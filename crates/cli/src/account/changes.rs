@@ -7,10 +7,11 @@ use meterchain_types::{
     AccountKey, CallScope, KeyScope, Name, PlayerKey, Rules, ScopeEntry, SystemAction,
 };
 
+use crate::call::Call;
 use crate::options::{Network, get_majority};
 use crate::output::Output;
 use crate::public_key::{KeyText, generate_seed};
-use crate::submit::{Call, Checks, SubmitOptions};
+use crate::submit::{Checks, SubmitOptions};
 use crate::time::{FutureTime, format_slot_time};
 
 #[derive(clap::Subcommand)]

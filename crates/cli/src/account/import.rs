@@ -20,10 +20,10 @@ use tracing::info;
 
 use super::changes::resolve_key;
 use crate::account_file::{AccountFile, AccountRow, Column, RowError, check_row_errors};
+use crate::call::Call;
 use crate::options::{KeyOptions, Keys, Network, NetworkOptions};
 use crate::output::Output;
 use crate::public_key::check_point;
-use crate::submit::Call;
 
 const LOOKUP_CONCURRENCY: usize = 16;
 const BATCH_SIZE: usize = 200;

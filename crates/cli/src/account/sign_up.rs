@@ -26,12 +26,12 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::timeout;
 
 use self::count_log::{CountLog, CountRecord, get_state_directory};
+use crate::call::Call;
 use crate::node_proxy::{REQUEST_TIMEOUT, create_proxy, serve_connections};
 use crate::options::{KeyOptions, Keys, Network, NetworkOptions};
 use crate::output::Output;
 use crate::public_key::check_point;
 use crate::runtime::run_until_interrupted;
-use crate::submit::Call;
 
 const MAX_REQUEST_BYTES: usize = 1024;
 /// Starts the name of an account whose player chose none.

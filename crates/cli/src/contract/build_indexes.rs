@@ -12,10 +12,10 @@ use meterchain_types::{Name, TransactionOptions};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use crate::call::Call;
 use crate::options::{KeyOptions, Network, NetworkOptions};
 use crate::output::Output;
 use crate::receipt::describe_error;
-use crate::submit::Call;
 
 /// The entries and rows that one transaction visits, unless a simulation of that many fails.
 const MAX_STEP_COUNT: u32 = 512;

@@ -5,10 +5,11 @@ use meterchain_abi::ExactJson;
 use meterchain_types::{AbiFingerprint, LeadingCall, Name, SystemAction, SystemRequest};
 use serde_json::Value;
 
+use crate::call::Call;
 use crate::options::Network;
 use crate::output::{Output, print_json};
 use crate::preflight::{Overrides, check_new_points};
-use crate::submit::{Call, Checks, SubmitOptions};
+use crate::submit::{Checks, SubmitOptions};
 
 #[derive(clap::Args)]
 pub struct CallOptions {
@@ -102,7 +103,7 @@ impl CallOptions {
         match self.submit.prepare {
             Some(_) => Ok(()),
             None => {
-                super::finish_deployment(
+                super::activation::finish_deployment(
                     &network,
                     &call,
                     &Overrides::default(),

@@ -1,12 +1,13 @@
 //! `meterchain contract`: from a new project to a deployed contract.
 
+pub mod activation;
 mod build_indexes;
 mod call;
 mod deploy;
 mod draw_paths;
 mod harness;
-mod index_identity;
-mod module;
+pub mod index_identity;
+pub mod module;
 mod project;
 mod query;
 mod scaffold;
@@ -20,11 +21,6 @@ use std::path::PathBuf;
 use meterchain_types::{Hash, Name, PROTOCOL_VERSION};
 use serde_json::json;
 
-pub use self::deploy::{
-    finish_deployment, finish_deployment_unless_replaced, is_recent_deployment,
-};
-pub use self::index_identity::replace_identity;
-pub use self::module::{check_deployed_module, check_overflow_protection};
 use self::project::Project;
 use crate::delegation::PauseCommand;
 use crate::output::Output;

@@ -7,10 +7,11 @@ use meterchain_client::ScheduledCall;
 use meterchain_types::{Name, SystemAction};
 use serde_json::json;
 
+use crate::call::Call;
 use crate::options::NetworkOptions;
 use crate::output::Output;
 use crate::receipt::describe_error;
-use crate::submit::{Call, Checks, SubmitOptions};
+use crate::submit::{Checks, SubmitOptions};
 
 #[derive(clap::Args)]
 pub struct ListScheduledOptions {

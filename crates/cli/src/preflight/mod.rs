@@ -17,9 +17,9 @@ pub use self::keys::check_new_points;
 pub use self::overrides::{Change, Overrides};
 pub use self::reused_identities::replace_reused_identities;
 pub use self::upgrade::check_activated_upgrade;
-use crate::contract::check_deployed_module;
+use crate::call::Call;
+use crate::contract::module::check_deployed_module;
 use crate::options::Network;
-use crate::submit::Call;
 
 /// Checks `call` against the chain's present state.
 pub async fn check_call(

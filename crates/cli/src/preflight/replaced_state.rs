@@ -13,8 +13,8 @@ use meterchain_types::{
 use serde_json::{Map, Value, json};
 use tokio::sync::OnceCell;
 
+use crate::call::Call;
 use crate::options::Network;
-use crate::submit::Call;
 
 /// Values by name. It is empty for an action that replaces nothing.
 pub type ReplacedState = Map<String, Value>;

@@ -9,7 +9,7 @@ use meterchain_abi::{Abi, Index};
 use meterchain_types::{Hash, Name};
 
 use super::deployments::{Deployment, load_history};
-use crate::contract::replace_identity;
+use crate::contract::index_identity::replace_identity;
 use crate::options::Network;
 
 /// Gives each index of `code` whose stored progress could be wrong an identity of its own. It is the

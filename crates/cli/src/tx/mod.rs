@@ -14,7 +14,6 @@ use meterchain_server::read_key_file;
 use meterchain_types::{CallId, TransactionId};
 
 pub use self::pending_ids::log_pending_ids_on_signal;
-pub use self::replay::Tracer;
 use crate::options::NetworkOptions;
 use crate::output::{Output, print_json};
 use crate::preflight::Overrides;

@@ -5,9 +5,10 @@ use meterchain_client::OwedCall;
 use meterchain_types::{CallId, Name, SystemAction};
 use serde_json::json;
 
+use crate::call::Call;
 use crate::options::NetworkOptions;
 use crate::output::Output;
-use crate::submit::{Call, Checks, SubmitOptions};
+use crate::submit::{Checks, SubmitOptions};
 
 #[derive(clap::Args)]
 pub struct ListOptions {

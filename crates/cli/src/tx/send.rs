@@ -13,11 +13,11 @@ use tokio::time::error::Elapsed;
 
 use super::json_lines::{LineReader, LineWriter};
 use super::pending_ids;
-use crate::contract::{finish_deployment_unless_replaced, is_recent_deployment};
+use crate::call::Call;
+use crate::contract::activation::{finish_deployment_unless_replaced, is_recent_deployment};
 use crate::options::Network;
 use crate::output::Output;
 use crate::preflight::{Overrides, check_call};
-use crate::submit::Call;
 
 /// Limits the waits for a deployment that start after the last batch. Earlier ones are unlimited.
 const MAX_FINAL_ATTEMPTS: u32 = 3;

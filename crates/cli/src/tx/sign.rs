@@ -17,11 +17,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::json_lines::{LineReader, LineWriter};
+use crate::call::Call;
 use crate::options::{KeyOptions, Network, NetworkOptions};
 use crate::output::Output;
 use crate::preflight::replaced_state::{BaseReader, attach_account_base, decode_account_change};
 use crate::preflight::{Overrides, check_call, check_new_points};
-use crate::submit::Call;
 
 const BATCH_LINE_COUNT: usize = 4_096;
 /// A pipe can stay open across an upgrade of the contract, and across a recovery.

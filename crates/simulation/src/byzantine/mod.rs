@@ -35,8 +35,9 @@ use self::proposal::Turn;
 use self::voting::EchoVoter;
 pub use self::voting::VotingStyle;
 use crate::Scenario;
+use crate::addresses::{MESH_PORT, get_machine_address, get_machine_name};
 use crate::checker::SharedChecker;
-use crate::machine::{MESH_PORT, Machine};
+use crate::machine::Machine;
 use crate::runtime::ProcessContext;
 
 pub(crate) struct ByzantineProducer {
@@ -65,14 +66,14 @@ impl ByzantineProducer {
             lineage: Default::default(),
             keys: derive_producer_keys(&machine.name),
             network_keys: NetworkKeys::new(&[[7; 32]]),
-            listen_address: Machine::get_address(machine.index, MESH_PORT),
+            listen_address: get_machine_address(machine.index, MESH_PORT),
             peer_addresses: scenario.list_mesh_addresses(0),
             peer_filter: machine.clone(),
             clocks: machine.get_clocks(),
         };
         let style = scenario.byzantine_styles[machine.index];
         let accomplice_keys = (0..scenario.byzantine_styles.len())
-            .map(|index| create_producer(&Machine::get_name(index)).public_key)
+            .map(|index| create_producer(&get_machine_name(index)).public_key)
             .collect();
         Self {
             machine,
@@ -196,7 +197,7 @@ impl ByzantineProducer {
     /// Returns an honest peer's share as its own, which is a point of the group and invalid.
     fn reflect_share(&self, sender: &MeshSender, peer: Name, message: &Bytes) {
         let is_accomplice =
-            (0..self.accomplice_keys.len()).any(|index| Machine::get_name(index) == peer.as_str());
+            (0..self.accomplice_keys.len()).any(|index| get_machine_name(index) == peer.as_str());
         if !is_accomplice && let Ok(BlockMessage::SeedShare(_)) = decode_message(message) {
             self.checker.lock().add_count("tickets.invalid_shares", 1);
             sender.send(Channel::Blocks, &[peer], message.clone());

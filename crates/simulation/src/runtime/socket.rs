@@ -14,6 +14,7 @@ use tokio::sync::{Notify, mpsc};
 
 use super::ProcessContext;
 use super::datagram::DatagramQueue;
+use crate::addresses::get_machine_address;
 use crate::machine::{Machine, Resource};
 
 const SEGMENT_BYTES: usize = 1_448;
@@ -240,7 +241,7 @@ impl Network for ProcessContext {
         let (client_sink, server_stream) = self.network.create_pipe(client, server);
         let (server_sink, client_stream) = self.network.create_pipe(server, client);
         let connection = (
-            Machine::get_address(client.index, 50_000),
+            get_machine_address(client.index, 50_000),
             server_sink,
             server_stream,
         );

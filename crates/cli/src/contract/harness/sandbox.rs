@@ -27,7 +27,7 @@ use meterchain_vm::validate_module;
 use super::envelope::apply_envelope;
 use super::scripted_source::ScriptedSource;
 use crate::replay::ScratchStore;
-use crate::tx::Tracer;
+use crate::tracer::Tracer;
 
 /// Only sizes the block budget, which does not apply to single transactions.
 const CAPACITY_PER_SECOND: u64 = 6_000;

@@ -1,9 +1,7 @@
 //! `meterchain tx replay`: reruns one final transaction under a tracer.
 
-mod profile;
 mod report;
 mod state_format;
-mod tracer;
 
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
@@ -20,11 +18,10 @@ use serde_json::Value;
 
 use self::report::{LogMessage, Report, StateWrite, Trace, TracedCall};
 use self::state_format::EntryFormatter;
-use self::tracer::HostCall;
-pub use self::tracer::Tracer;
 use crate::options::NetworkOptions;
 use crate::output::Output;
 use crate::runtime::run_until_interrupted;
+use crate::tracer::{HostCall, Tracer};
 use crate::verify::replay::{StartingPoint, replay_chain};
 
 #[derive(clap::Args)]

@@ -1,5 +1,7 @@
 //! Records the host calls and the costs of one transaction.
 
+mod profile;
+
 use std::sync::Mutex;
 
 use bytes::Bytes;
@@ -11,7 +13,7 @@ use meterchain_vm::{
     ScanDirection,
 };
 
-use super::profile::Profile;
+use self::profile::Profile;
 
 /// One call from the engine to the chain.
 pub enum HostCall {
