@@ -93,3 +93,4 @@ assumptions of G7 exclude. Every test that the guarantees name exists.
 No real run had a Byzantine node, a power loss, a wrong clock, a recovery, an upgrade, an archive, a sponsor or a passkey; the audit and the simulation have those.
 The recorder verifies no signature or proof. No node had cores of its own, and no counter showed how many runs the workers executed ahead. It used no browser, no TypeScript or C# client, no PostgreSQL,
 and no upgrade of a mirrored contract. The README's commands were not run on a fresh clone, and the figures in the documents were not measured again.
+No recorded run has the commits after 02f8e228, among them a fix of the mirror and a change to how probes are sent.
