@@ -136,6 +136,14 @@ impl<S: DatagramSocket> DatagramSocket for Limited<Arc<S>> {
         mut bytes: Vec<u8>,
         datagram_bytes: usize,
     ) -> BoxFuture<'_, ()> {
+        // A limited link spaces the datagrams of a batch.
+        if UPLINK_LIMIT.reserve(0).is_some() && bytes.len() > datagram_bytes {
+            return Box::pin(async move {
+                for datagram in bytes.chunks(datagram_bytes) {
+                    (self.send_datagrams(destination, datagram.to_vec(), datagram.len())).await;
+                }
+            });
+        }
         let link_time = UPLINK_LIMIT.reserve(bytes.len()).unwrap_or_default();
         let link = RegionLink::find(destination.ip());
         if link.get_loss_ppm() > 0 {

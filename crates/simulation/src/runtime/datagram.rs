@@ -64,21 +64,31 @@ impl DatagramSocket for SimulatedSocket {
                 .any(|machine| machine.conditions.lock().blocks_datagrams)
         {
             let transit_time = source.draw_transit_time(&queue.machine);
-            let arrival_time = source.transfer_bytes(&queue.machine, bytes.len(), transit_time);
-            let datagrams = bytes
-                .chunks(datagram_bytes)
-                .filter(|_| !source.draw_packet_loss(&queue.machine, 1));
-            let batch = (
-                self.address,
-                Vec::from_iter(datagrams).concat(),
-                datagram_bytes,
-            );
-            queue
-                .batches
-                .lock()
-                .entry(arrival_time)
-                .or_default()
-                .push(batch);
+            // A limited link spaces the datagrams of a batch.
+            let is_limited = [source, &queue.machine]
+                .iter()
+                .any(|machine| machine.conditions.lock().link_kbit_per_second.is_some());
+            for bytes in bytes.chunks(if is_limited {
+                datagram_bytes
+            } else {
+                bytes.len()
+            }) {
+                let arrival_time = source.transfer_bytes(&queue.machine, bytes.len(), transit_time);
+                let datagrams = bytes
+                    .chunks(datagram_bytes)
+                    .filter(|_| !source.draw_packet_loss(&queue.machine, 1));
+                let batch = (
+                    self.address,
+                    Vec::from_iter(datagrams).concat(),
+                    datagram_bytes,
+                );
+                queue
+                    .batches
+                    .lock()
+                    .entry(arrival_time)
+                    .or_default()
+                    .push(batch);
+            }
             queue.change_signal.notify_one();
         }
         std::future::ready(()).boxed()

@@ -108,13 +108,8 @@ impl Backlog {
         };
         let (shards, shard_bytes) = encode_shards(&message);
         let shards = Bytes::from(shards);
-        // The recipient of a probe times its shards, which an emulated link delays only by the batch.
-        let batch_size = if channel == PROBE_CHANNEL {
-            1
-        } else {
-            SHARDS_PER_BATCH
-        };
-        for batch in Vec::from_iter((0..).zip(shards.chunks(shard_bytes))).chunks(batch_size) {
+        for batch in Vec::from_iter((0..).zip(shards.chunks(shard_bytes))).chunks(SHARDS_PER_BATCH)
+        {
             for (destination, id) in recipients {
                 let datagrams = batch.iter().map(|&(index, shard)| {
                     let header = Datagram::Shard {
