@@ -29,6 +29,8 @@ Neither followed from the outcome of the draw that it cancelled.
 A delays every failover that follows a pause, and B every block by a round trip. C showed that congestion control is the cure, but packet loss then doubles the latency between regions.
 Under D, a distant voter got the same chunk three times, probably because the seal overtook it as a datagram and caused repairs. D could also keep a fast link on TCP for good, since only datagrams prove a rate.
 
+E first sent each shard of a probe by itself, and its rows are from that version. That changed every simulation's random draws, and two fault tests with little margin failed. The emulated links now space a batch's datagrams instead, as real ones do.
+
 **Why the rest stays.** Pacing needs a rate. A sender that has measured a fast link cannot know that it has slowed down until a burst is late, and a slow start for each burst would cost every block several round trips.
 A shaper that lets 3 KB pass at once would hide from the probe in the same way; that was not run. After the first late burst, the probes fail and the path stays on TCP.
 [The guarantee](../../../docs/reference/guarantees.md#what-a-draw-withstands) assumes that no queue holds packets for over 0.3 s. A deferred draw does not depend on that.

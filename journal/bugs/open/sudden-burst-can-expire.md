@@ -2,7 +2,7 @@
 
 Status: open. It remains from the [overload bug](../fixed/scheduling/accepted-calls-expire-in-overload.md).
 
-**Cause.** A node refuses only once three blocks have passed a transaction over, about 2 s after a burst begins. Until then it knows
+**Cause.** A node refuses only once at least three blocks have passed a transaction over, about 2 s after a burst begins. Until then it knows
 neither what the calls cost nor how much room blocks have, so it accepts whatever fits in the pool. An expired call is not charged.
 
 Calls that bill 1 ms or more start no window for the whole pool, or a group could close the door with them. Their senders' windows do not fall below two,
