@@ -17,6 +17,17 @@ Each node has cores of its own, the chain has a million accounts, and 5 s at 4,0
 
 A two-core follower has 71 µs for each transaction at 28,000 a second, and needs 75. It then falls behind the chain, and nothing refuses calls until it is stale.
 
+On another such guest, both builds got 24,000 a second on 7 × 2 for 150 s. Neither held a p99 of 1 s, and each fell behind when the host withheld cores. 0.4.0 then left calls without a result, and 02f8e228 refused them.
+
+| Build | Core-seconds withheld | Result | A producer's µs; a follower's |
+|---|---|---|---|
+| 0.4.0 | 195 | 22,052 final a second, and 2% not executed in time | 68; 83 |
+| 02f8e228 | 61 | p99 1,220 ms | 62; 73 |
+| 0.4.0 | 4 | p99 1,957 ms | 59; 67 |
+| 02f8e228 | 577 | 20,715 final a second, and 13% refused | 74; 88 |
+| 0.4.0 | 515 | 19,675 final a second, and 11% not executed in time | 74; 90 |
+| 02f8e228 | 63 | p99 1,110 ms | 63; 75 |
+
 The targets of 45,000, 130,000 and 250,000 a second allow 44, 54 and 56 µs with every core busy. Over 150 s a producer needs 61 to 63 µs, so [the roofline](cpu-of-a-producer.md#the-roofline) is 32,000, 113,000 and 225,000.
 
 ## Latency
