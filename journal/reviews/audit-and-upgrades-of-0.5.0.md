@@ -31,6 +31,8 @@ The nodes' data was on a tmpfs, so syncs were free.
 
 The second run does not replace the first, since its chain was much shorter.
 
+After that fix, **the documented command passed** on 52abc449, with all 25 faults and no violation. It had the machine to itself and its data on the disk, so it does not show that the fix suffices on a saturated machine.
+
 The model covers scheduled calls, deferred draws, several calls, scopes and passkeys. It now verifies each seed's threshold signature with arkworks,
 which shares no code with the node's library.
 

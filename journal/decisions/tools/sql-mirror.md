@@ -48,6 +48,9 @@ One live run started under load, with 300,000 accounts and 1,000,000 items, and 
 the same cores, finalized only 27,500 of the 40,000 offered calls a second. The cursor's block was 2.3 to 4.7 s old during the copy, and 1.3 to 1.9 s after it, and the mirror's memory peaked at 290 MiB.
 The three large tables then had the digests of `export table`, and the events the count of `export events`.
 
+A second live run had a quiet machine, 200,000 accounts, and 12 cores for a producer and a follower. At 40,000 calls a second for 45 s, the cursor's block was 0.6 to 0.9 s old in samples
+2 s apart, and the table had all 1,800,000 receipts.
+
 ## What failed
 
 - The tests first copied conda-forge's PostgreSQL out of the checkout, for a user other than root. They passed only because the checkout was readable:
