@@ -205,7 +205,7 @@ impl Rules {
         ..*Self::V3
     };
 
-    /// Protocol version 5.
+    /// Protocol version 5. It is released, so no value may change.
     pub const V5: &'static Self = &Self {
         version: 5,
         engine: EngineRules::V5,
@@ -240,11 +240,19 @@ impl Rules {
         ..*Self::V4
     };
 
+    /// Protocol version 6.
+    pub const V6: &'static Self = &Self {
+        version: 6,
+        resources: Some(ResourceRules::V3),
+        ..*Self::V5
+    };
+
     /// The rules of [`PROTOCOL_VERSION`].
-    pub const LATEST: &'static Self = Self::V5;
+    pub const LATEST: &'static Self = Self::V6;
 
     /// Every version that this build implements, oldest first.
-    pub const ALL: [&'static Self; 5] = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5];
+    pub const ALL: [&'static Self; 6] =
+        [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5, Self::V6];
 
     /// Returns what the headers, votes and seeds of `incarnation` carry under these rules.
     pub fn mask_incarnation(&self, incarnation: Incarnation) -> Incarnation {

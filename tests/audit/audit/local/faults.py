@@ -14,7 +14,7 @@ from audit.recorder.collection import wait_until
 from audit.recorder.mutable_accounts import encode_custom_section
 
 DAY_MS = 86_400_000
-NEWEST_PROTOCOL_VERSION = 5
+NEWEST_PROTOCOL_VERSION = 6
 
 logger = logging.getLogger(__name__)
 
@@ -354,8 +354,8 @@ def inject_faults(devnet: Devnet, seed: int, fault_names: list[str], round_count
         steps = [(name, random) for name in names if name != upgrade_protocol.__name__]
         if upgrade_protocol.__name__ in names:  # Most faults should hit the newest versions.
             step_count = len(steps)
-            # The last two switches have their own generators, so that they change no other fault.
-            switches = ((2, Random(seed)), (2, Random(seed)), (3, random), (6, random))
+            # The last three switches have their own generators, so that they change no other fault.
+            switches = (*((2, Random(seed)) for _ in range(3)), (3, random), (6, random))
             for divisor, generator in switches:
                 steps.insert(step_count // divisor, (upgrade_protocol.__name__, generator))
         for name, generator in steps:
