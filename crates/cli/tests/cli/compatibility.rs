@@ -9,12 +9,12 @@ use meterchain_archive::ArchiveConfig;
 use meterchain_crypto::derive_devnet_key;
 use meterchain_node::wire::{BlockMessage, ChunkSigner, StreamPosition, encode_message};
 use meterchain_testkit::assert_golden;
-use meterchain_types::{BlockContext, Hash};
+use meterchain_types::{BlockContext, Hash, PROTOCOL_VERSION};
 use serde_json::Value;
 
-use crate::support::{TestDevnet, Workspace};
+use crate::support::{TestDevnet, Workspace, wait_until};
 
-const FORMAT_VERSIONS: [u32; 4] = [1, 2, 3, 4];
+const FORMAT_VERSIONS: [u32; 5] = [1, 2, 3, 4, 5];
 
 pub fn extract_archive(format_version: u32) -> Workspace {
     let workspace = Workspace::new();
@@ -132,6 +132,39 @@ fn owed_calls_and_topics_of_format_3_are_kept() {
 #[test]
 fn owed_calls_and_topics_of_format_4_are_kept() {
     check_archived_owed_calls(4);
+}
+
+#[test]
+fn owed_calls_and_topics_of_format_5_are_kept() {
+    check_archived_owed_calls(5);
+}
+
+#[test]
+fn tickets_and_scheduled_calls_of_format_5_outlast_the_protocol_upgrade() {
+    let devnet = resume_chain(extract_archive(5));
+    let upgrade = format!("epoch schedule --protocol-version {PROTOCOL_VERSION} --devnet net");
+    devnet.run_command(&upgrade).expect_success();
+    wait_until("the upgrade", || {
+        devnet.get_json("p0", "/v1/chain")["protocol_version"] == PROTOCOL_VERSION
+    });
+    let page = devnet.get_json("p0", "/v1/contracts/game/scheduled-calls");
+    let mut keys = Vec::from_iter(
+        page["calls"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|call| &call["key"]),
+    );
+    keys.sort_by_key(|key| key.as_str());
+    assert_eq!(keys, ["2", "3"], "{page}");
+
+    let count_prizes = || {
+        let page = read_all_pages(&devnet, "p0", "/v1/history?topic=operator&contract=wheel");
+        page["transactions"].as_array().unwrap().len()
+    };
+    assert_eq!(count_prizes(), 0);
+    (devnet.run_command("contract resume wheel --devnet net")).expect_success();
+    wait_until("both settlements", || count_prizes() == 2);
 }
 
 fn check_archived_owed_calls(format_version: u32) {
