@@ -19,6 +19,8 @@ pub(crate) struct Budget {
     rejection_share: Option<ResourceCost>,
     /// Whether one rejection may still exceed the share.
     allows_large_rejection: bool,
+    /// The fuel and the cold keys that scheduled calls can still take, under rules that cap them.
+    scheduled_share: Option<ResourceCost>,
 }
 
 fn subtract_amount(
@@ -50,10 +52,13 @@ impl Budget {
             .fuel_bucket
             .saturating_add(refill)
             .min(parameters.get_bucket_capacity());
+        let cold_keys = resources.map_or(u64::MAX, |rules| rules.compute_key_limit(parameters));
         Self {
             fuel,
             bytes: parameters.max_block_bytes,
-            cold_keys: resources.map_or(u64::MAX, |rules| rules.compute_key_limit(parameters)),
+            cold_keys,
+            scheduled_share: (rules.scheduled_calls.filter(|rules| rules.has_capped_share))
+                .map(|rules| rules.compute_block_limit(parameters, cold_keys)),
             rejection_share: resources.map(|rules| rules.rejection_share),
             allows_large_rejection: resources
                 .is_some_and(|rules| height.is_multiple_of(rules.large_rejection_period)),
@@ -120,10 +125,12 @@ impl Budget {
         let (id, cost) = (entry.transaction.id(), ResourceCost::of_entry(entry));
         // R13 limits where a scheduled call can start, and the block must hold it whatever it then uses.
         if entry.transaction.is_scheduled() {
+            let share = self.scheduled_share.unwrap_or(cost);
             return Ok(Self {
-                fuel: self.fuel.saturating_sub(cost.fuel),
+                fuel: self.fuel.saturating_sub(cost.fuel.min(share.fuel)),
                 bytes: self.bytes.saturating_sub(cost.bytes),
-                cold_keys: self.cold_keys.saturating_sub(cost.cold_keys),
+                cold_keys: (self.cold_keys).saturating_sub(cost.cold_keys.min(share.cold_keys)),
+                scheduled_share: self.scheduled_share.map(|share| share.saturating_sub(cost)),
                 ..self
             });
         }

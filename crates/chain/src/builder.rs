@@ -19,6 +19,7 @@ use meterchain_types::{
 };
 use meterchain_vm::CodeUse;
 
+use self::scheduled_calls::ScheduledRun;
 use crate::abi_check::CheckedAbis;
 use crate::batch::{Attempt, Batch};
 use crate::execution::{
@@ -58,8 +59,8 @@ struct RecordedBatch {
     native_code_transaction_ids: Arc<BTreeSet<TransactionId>>,
     checked_abis: CheckedAbis,
     stopped_runs: StoppedRuns,
-    /// Whether the batch is the due scheduled call.
-    is_scheduled: bool,
+    /// Present if the batch is the due scheduled call.
+    scheduled_run: Option<ScheduledRun>,
     kind: RunKind,
 }
 
@@ -129,7 +130,7 @@ impl Batch for RecordedBatch {
         is_cancelled: &dyn Fn() -> bool,
     ) -> Result<Attempt, BlockError> {
         let transaction = &self.transactions[index];
-        if transaction.is_scheduled() != self.is_scheduled {
+        if transaction.is_scheduled() != self.scheduled_run.is_some() {
             let id = transaction.id();
             return Err(InvalidBlock::UnexpectedScheduledCall { id }.into());
         }
@@ -152,8 +153,8 @@ impl Batch for RecordedBatch {
         }
         let mut watchdog = Watchdog::new(is_cancelled);
         watchdog.set_kind(self.kind, &*self.is_view_nullified);
-        if self.is_scheduled {
-            watchdog.set_mandatory(scheduled_calls::MAX_SCHEDULED_RUN_NS);
+        if let Some(run) = self.scheduled_run {
+            watchdog.set_mandatory(run.limit_ns);
         }
         watchdog.set_limited_contracts_slow(self.are_limited_contracts_slow);
         let has_other_producers = environment.epoch.producers.len() > 1;
@@ -257,7 +258,7 @@ pub struct BlockBuilder {
     checked_abis: CheckedAbis,
     entries: Vec<BlockEntry>,
     /// Set while [`Self::execute_scheduled_calls`] runs a call.
-    is_call_scheduled: bool,
+    scheduled_run: Option<ScheduledRun>,
     is_full: bool,
     /// Whether the current batch holds the builder's own entries of format 4.
     accepts_draw_entries: bool,
@@ -303,7 +304,7 @@ impl BlockBuilder {
             slow_contracts: Arc::default(),
             are_limited_contracts_slow: false,
             is_view_nullified: Arc::new(|| false),
-            is_call_scheduled: false,
+            scheduled_run: None,
             is_full: false,
             accepts_draw_entries: false,
         })
@@ -389,13 +390,13 @@ impl BlockBuilder {
             native_code_transaction_ids: Arc::clone(&self.native_code_transaction_ids),
             checked_abis: self.checked_abis.clone(),
             stopped_runs: self.block.shared.chain.stopped_runs.clone(),
-            is_scheduled: self.is_call_scheduled,
+            scheduled_run: self.scheduled_run,
             kind: RunKind::First,
         };
         let mut executor = Executor::new(&self.block.shared, batch);
         let mut end_index = None;
         for (index, transaction) in transactions.iter().enumerate() {
-            if self.is_full {
+            if self.is_full && self.scheduled_run.is_none() {
                 break;
             }
             let latest_cost = runs.last().map_or(RunCost::default(), |run| run.cost);
@@ -491,26 +492,27 @@ impl BlockBuilder {
         output: RecordedOutput,
         run_cost: RunCost,
     ) -> Result<RunStatus, LocalFault> {
-        let required = match self.is_call_scheduled {
-            true => ResourceCost::default(),
-            false => output.required_cost,
-        };
+        let required = output.required_cost;
         let entry = BlockEntry {
             transaction: transaction.clone(),
             receipt: output.receipt,
         };
         let (id, budget) = (transaction.id(), self.block.budget);
-        if entry.receipt.outcome() == Outcome::Rejected && !self.is_call_scheduled {
+        if entry.receipt.outcome() == Outcome::Rejected && self.scheduled_run.is_none() {
             let (shared, cost) = (&self.block.shared, ResourceCost::of_entry(&entry));
             if !budget.admits_rejection(shared.rules, id, cost) {
                 (shared.chain.omitted_rejections).record_cost(id, cost, shared.context.slot);
                 return Ok(RunStatus::RejectionShareExhausted);
             }
         }
-        match budget
-            .subtract_cost(id, required)
-            .and_then(|_| budget.subtract_entry(&entry))
-        {
+        let result = match self.scheduled_run {
+            Some(run) if run.is_excessive(&entry, budget) => return Ok(RunStatus::DidNotFit),
+            Some(_) => budget.subtract_entry(&entry),
+            None => {
+                (budget.subtract_cost(id, required)).and_then(|_| budget.subtract_entry(&entry))
+            }
+        };
+        match result {
             Ok(budget) => {
                 self.block.budget = budget;
                 let extra_count = usize::try_from(run_cost.deferred_ns / ORDINARY_WRITE_NS);

@@ -213,7 +213,7 @@ impl<'a> Watchdog<'a> {
     fn check_limit(&mut self) -> Result<bool, AbandonReason> {
         if let Some(limit_ns) = self.mandatory_limit_ns {
             self.record_interval();
-            return Ok(self.cost.elapsed_ns > limit_ns);
+            return Ok(self.cost.elapsed_ns >= limit_ns);
         }
         let is_too_late_to_repeat = self.get_kind() == Some(RunKind::First)
             && self.cost.has_drawn

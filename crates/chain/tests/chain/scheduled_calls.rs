@@ -337,6 +337,58 @@ fn contract_pays_for_postponing_each_overflowing_call_and_later_calls_run() {
     }));
 }
 
+/// Returns a chain whose blocks have 50 cold keys. Each call under `keys` uses all of them, and then
+/// runs `last_step`.
+fn create_chain_with_key_readers(
+    rules: &Rules,
+    last_step: meterchain_testkit::Step,
+    keys: Range<u64>,
+) -> TestChain {
+    let mut chain = create_chain_with(|genesis| {
+        genesis.protocol_version = rules.version;
+        let parameters = &mut genesis.parameters;
+        (parameters.min_fuel_per_us, parameters.max_fuel_per_us) = (100, 100);
+        (parameters.fuel_per_slot, parameters.max_transaction_cpu_us) = (2_000_000, MAX_CPU_US);
+    });
+    let reads = (0..25).flat_map(|key| [GetRow(key), CallNested(1), GetRow(key)]);
+    let script = Vec::from_iter(reads.chain([last_step]));
+    schedule_calls(&mut chain, TimerCommand::from_script(&script), keys);
+    chain
+}
+
+#[test]
+fn postponement_fits_in_a_block_whose_cold_keys_its_attempt_has_used_up() {
+    for rules in [Rules::V5, Rules::LATEST] {
+        let mut chain = create_chain_with_key_readers(rules, Overflow, 0..1);
+        let block = chain.append_block(&[]);
+        let error_codes = block.entries.iter().map(|entry| entry.receipt.error_code);
+        assert_eq!(
+            Vec::from_iter(error_codes),
+            [Some(ErrorCode::ArithmeticOverflow), None]
+        );
+        assert!(block.entries[0].receipt.cold_key_count >= 50);
+    }
+}
+
+#[test]
+fn scheduled_calls_that_use_all_cold_keys_leave_room_for_transactions() {
+    for (rules, expected_count) in [(Rules::V5, 2), (Rules::LATEST, 6)] {
+        let mut chain = create_chain_with_key_readers(rules, ReadTime, 0..20);
+        let (mut included_count, mut executed_count) = (0, 0);
+        for _ in 0..6 {
+            let transaction = chain.sign_timer_command("player0", "other", &READ_TIME);
+            for entry in chain.append_block(&[transaction]).entries.iter() {
+                match entry.transaction.is_scheduled() {
+                    true => executed_count += usize::from(entry.receipt.error_code.is_none()),
+                    false => included_count += 1,
+                }
+            }
+        }
+        assert_eq!(included_count, expected_count, "version {}", rules.version);
+        assert!(executed_count >= 4, "version {}", rules.version);
+    }
+}
+
 #[test]
 fn r13_postponement_follows_exactly_a_rejected_attempt_and_has_its_bill() {
     let mut chain = create_chain();

@@ -78,6 +78,9 @@ pub struct Rules {
     pub has_sponsor_overdrafts: bool,
     /// Whether contracts can commit tickets, which the chain settles from a threshold seed.
     pub has_deferred_draws: bool,
+    /// Whether settlements have format 5: a ticket keeps its caller and stays pending until an attempt
+    /// executes, and its contract pays for what the commit has not.
+    pub has_sponsored_settlements: bool,
     /// Whether a recovery ends the account's sponsorship.
     pub ends_sponsorship_on_recovery: bool,
     /// Whether an overflowing division or conversion is `arithmetic_overflow`, and `cpu_exceeded`
@@ -100,6 +103,7 @@ impl Rules {
     pub const V1: &'static Self = &Self {
         version: 1,
         engine: EngineRules::V1,
+        has_sponsored_settlements: false,
         has_deferred_draws: false,
         scheduled_calls: None,
         keeps_producer_order: false,
@@ -139,6 +143,7 @@ impl Rules {
     pub const V2: &'static Self = &Self {
         version: 2,
         engine: EngineRules::V2,
+        has_sponsored_settlements: false,
         has_deferred_draws: false,
         scheduled_calls: None,
         keeps_producer_order: false,
@@ -243,6 +248,8 @@ impl Rules {
     /// Protocol version 6.
     pub const V6: &'static Self = &Self {
         version: 6,
+        scheduled_calls: Some(ScheduleRules::V6),
+        has_sponsored_settlements: true,
         resources: Some(ResourceRules::V3),
         ..*Self::V5
     };

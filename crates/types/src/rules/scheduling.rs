@@ -21,6 +21,9 @@ pub struct ScheduleRules {
     pub overhead_bytes: u64,
     /// The longest delay before another attempt of a failed call.
     max_retry_delay_slots: u64,
+    /// Whether the calls take at most [`Self::compute_block_limit`] of the block's fuel and cold keys,
+    /// although the last one can use more.
+    pub has_capped_share: bool,
 }
 
 impl ScheduleRules {
@@ -44,6 +47,12 @@ impl ScheduleRules {
         contract_weight: 500_000,
         overhead_bytes: 256,
         max_retry_delay_slots: 7_200,
+        has_capped_share: false,
+    };
+
+    pub(super) const V6: Self = Self {
+        has_capped_share: true,
+        ..Self::V5
     };
 
     /// Returns the `max_cpu_us` of a scheduled call.

@@ -24,10 +24,11 @@ from audit.checker.schedule import ScheduleModel
 from audit.checker.scheduled_calls import ScheduledCallModel, get_max_cpu_us
 from audit.checker.sponsors import SponsorModel
 from audit.checker.tickets import TicketModel
-from audit.checker.window import PRECISION, WINDOW_SLOTS, Window
+from audit.checker.window import PRECISION, WINDOW_SLOTS, Window, divide_rounding_up
 from audit.record import Json
 
 MAX_LIFETIME_SLOTS = 600
+CAPPED_SHARE_VERSION = 6
 BALANCE_ROW_PREFIX = b"balances\0"
 
 
@@ -127,6 +128,11 @@ class ChainModel:
 
         refill = self.epochs.current.parameters["fuel_per_slot"]
         budget = min(2 * refill, parent.fuel_bucket + (header.slot - parent.slot) * refill)
+        scheduled_fuel = sum(
+            receipt.fuel for transaction, receipt in block.entries if transaction.is_scheduled
+        )
+        if header.protocol_version >= CAPPED_SHARE_VERSION:
+            budget += max(0, scheduled_fuel - divide_rounding_up(refill, 4))
         expected = {
             "producer": producers[self.schedule.apply_header(header, parent, len(producers))],
             "fuel_bucket": budget - sum(receipt.fuel for _, receipt in block.entries),
