@@ -11,7 +11,7 @@ use meterchain_types::{Rules, SignedTransaction};
 use serde_json::json;
 
 use crate::faulty_disk::FaultyDisk;
-use crate::server::{create_config, get_error, run_test, run_with_history};
+use crate::server::{TestServer, create_config, get_error, run_test, run_with_history};
 
 fn sign_large_calls(chain: &TestChain) -> [SignedTransaction; 2] {
     ["player0", "player1"].map(|sender| {
@@ -123,8 +123,9 @@ fn resend_from_an_unapplied_block_does_not_hold_back_its_batch() {
     });
 }
 
-#[test]
-fn large_receipts_of_a_loaded_block_do_not_wait_for_the_archive() {
+/// Runs `test` while the archive's queue is full. Only the archive has blocks 1 and 2. The node has
+/// loaded block 1, and `test` gets the transaction of block 2.
+fn run_with_overloaded_archive(test: impl AsyncFn(&TestServer, SignedTransaction)) {
     let (objects, chain) = (
         Arc::new(FaultyDisk::default()),
         TestChain::with_rules(Rules::LATEST),
@@ -147,8 +148,11 @@ fn large_receipts_of_a_loaded_block_do_not_wait_for_the_archive() {
         chain,
         open_history,
         async |mut server| {
-            server.finalize_block(&sign_large_calls(&server.chain));
-            server.finalize_empty_blocks(10);
+            let large_calls = sign_large_calls(&server.chain);
+            server.finalize_block(&large_calls);
+            let small_call = server.chain.sign_roll("player2");
+            server.finalize_block(std::slice::from_ref(&small_call));
+            server.finalize_empty_blocks(9);
             server.chain.next_slot += 1_000;
             server.finalize_empty_blocks(40);
             while server.history.pack_blocks().unwrap() {}
@@ -161,12 +165,37 @@ fn large_receipts_of_a_loaded_block_do_not_wait_for_the_archive() {
             let read_archive = |_| tokio::spawn(get_error(server.build_get("/v1/blocks/5/raw")));
             let (error, _, reads) = select_all((0..100).map(read_archive)).await;
             assert_eq!(error.unwrap(), "503 overloaded");
-            let mut socket = server.open_socket("").await;
-            (socket.start_subscription(1, json!({ "from_height": 1, "to_height": 1 }))).await;
-            let message = socket.receive_message("block").await;
-            assert_eq!(message["block"]["transactions"][1]["height"], 1);
+            test(&server, small_call).await;
             reads.iter().for_each(|read| read.abort());
             objects.set_blocked(false);
         },
     );
+}
+
+#[test]
+fn large_receipts_of_a_loaded_block_do_not_wait_for_the_archive() {
+    run_with_overloaded_archive(async |server, _| {
+        let mut socket = server.open_socket("").await;
+        (socket.start_subscription(1, json!({ "from_height": 1, "to_height": 1 }))).await;
+        let message = socket.receive_message("block").await;
+        assert_eq!(message["block"]["transactions"][1]["height"], 1);
+    });
+}
+
+#[test]
+fn submission_whose_lookup_is_refused_has_the_error() {
+    run_with_overloaded_archive(async |server, executed| {
+        let batch = [executed, server.chain.sign_roll("player3")];
+        for query in ["", "wait=final&timeout_ms=10"] {
+            // The queue admits some of them, which then wait for the archive.
+            let submissions = (0..100).map(|_| Box::pin(server.submit_batch(query, &batch)));
+            let results = select_all(submissions).await.0.unwrap();
+            let summaries = [0, 1]
+                .map(|index| json!([results[index]["status"], results[index]["error"]["code"]]));
+            assert_eq!(
+                summaries,
+                [json!(["unknown", "overloaded"]), json!(["pending", null])]
+            );
+        }
+    });
 }

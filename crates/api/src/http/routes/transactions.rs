@@ -158,21 +158,21 @@ impl<'a> ResultSet<'a> {
         outcome
     }
 
-    /// Reports the undecided transactions that are final, with `error` in place of their receipts.
-    fn report_missing_receipts(
-        &mut self,
-        certified_ids: &HashSet<TransactionId>,
-        error: &ApiError,
-    ) {
+    /// Gives `error` to each undecided transaction that is final or that the node does not hold,
+    /// because `unknown` without one means that the node has searched its blocks.
+    fn report_failed_search(&mut self, certified_ids: &HashSet<TransactionId>, error: &ApiError) {
         let state = &self.caller.context.source.get_head().chain_state;
         let is_final =
             |id| certified_ids.contains(id) || self.caller.context.source.is_final(state, id);
-        for (id, indexes) in self.undecided.iter().filter(|(id, _)| is_final(*id)) {
+        for (id, indexes) in &self.undecided {
             for index in indexes {
-                self.results[*index] = TransactionResult {
-                    error: Some((*error.body).clone()),
-                    ..create_result(Some(*id), TransactionStatus::Final)
-                };
+                let result = &mut self.results[*index];
+                if is_final(id) {
+                    result.status = TransactionStatus::Final;
+                }
+                if result.status != TransactionStatus::Pending {
+                    result.error = Some((*error.body).clone());
+                }
             }
         }
     }
@@ -289,7 +289,7 @@ pub async fn answer_submission(caller: Caller, uri: Uri, body: RequestBody) -> A
     }
     let mut set = ResultSet::new(&caller, &options, results);
     if let Err(error) = set.decide_results(deadline).await {
-        set.report_missing_receipts(&certified_ids, &error);
+        set.report_failed_search(&certified_ids, &error);
     }
     let results = set.results;
     let has_refusal = (results.iter()).any(|result| result.status == TransactionStatus::Refused);
