@@ -103,6 +103,22 @@ pub async fn download_block_id(network: &Network, height: u64) -> anyhow::Result
     Ok(download_block::<Value>(network, height, "none").await?["id"].take())
 }
 
+/// Returns whether a recovery has abandoned the block `id`, which was final at `height`.
+pub async fn is_block_abandoned(
+    network: &Network,
+    height: u64,
+    id: &Value,
+) -> anyhow::Result<bool> {
+    let client = &network.client;
+    if client.get_min_height() < height {
+        let status = client.select_node().await?;
+        if status.incarnation > 0 && status.ready && status.final_height < height {
+            return Ok(true);
+        }
+    }
+    Ok(download_block_id(network, height).await? != *id)
+}
+
 /// Returns the block at `height` with receipts of `detail`, from any node that has it.
 pub async fn download_block<T: DeserializeOwned>(
     network: &Network,

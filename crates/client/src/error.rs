@@ -120,8 +120,21 @@ impl ClientError {
     }
 
     /// Keeps the first of the two errors that came from a node's answer, or else the later one.
+    /// `history_unavailable` yields to the failure of a node that may have those blocks, because
+    /// callers conclude from it that none has.
     pub(crate) fn keep_more_specific(&mut self, other: Self) {
-        if matches!(self, Self::NoNodes | Self::Transport { .. }) {
+        let is_pruned = |error: &Self| error.code() == Some("history_unavailable");
+        let may_have_blocks = |error: &Self| {
+            !is_pruned(error) && !matches!(error, Self::NoNodes | Self::WrongChain { .. })
+        };
+        let is_replaced = if is_pruned(self) {
+            may_have_blocks(&other)
+        } else if is_pruned(&other) {
+            !may_have_blocks(self)
+        } else {
+            matches!(self, Self::NoNodes | Self::Transport { .. })
+        };
+        if is_replaced {
             *self = other;
         }
     }

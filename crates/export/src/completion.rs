@@ -20,9 +20,9 @@ pub async fn decode_receipt(client: &Client, receipt: &mut Value) -> anyhow::Res
     Ok(())
 }
 
-/// `item` is a receipt, a call after a draw or an event.
+/// `item` is a receipt, one of its calls or an event.
 fn has_hex_field(item: &Value) -> bool {
-    let mut children = ["calls", "events"]
+    let mut children = ["leading_calls", "calls", "events"]
         .iter()
         .filter_map(|name| item[name].as_array())
         .flatten();
@@ -52,12 +52,17 @@ pub async fn extract_settled_call(client: &Client, receipt: &mut Value) -> anyho
     for name in ["outcome", "error_code", "fuel"] {
         call[name] = receipt[name].clone();
     }
+    origin["calls"] = json!([call]);
+    Ok(move_events(receipt, origin))
+}
+
+/// Returns `origin` with the block, the id and the events of the settlement `receipt`.
+pub fn move_events(receipt: &mut Value, mut origin: Value) -> Value {
     for name in ["id", "height", "slot", "matching_event_indexes"] {
         origin[name] = receipt[name].clone();
     }
     origin["events"] = receipt["events"].take();
-    origin["calls"] = json!([call]);
-    Ok(origin)
+    origin
 }
 
 async fn download_receipt(client: &Client, id: &Value) -> anyhow::Result<Value> {

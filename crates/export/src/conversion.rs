@@ -6,7 +6,9 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 use tokio::task::spawn_blocking;
 
-use crate::completion::{decode_receipt, extract_settled_call, is_settlement, is_truncated};
+use crate::completion::{
+    decode_receipt, extract_settled_call, is_settlement, is_truncated, move_events,
+};
 
 const RECEIPTS_PER_BATCH: usize = 512;
 
@@ -26,7 +28,7 @@ pub struct CompleteReceipt {
 pub enum OriginPolicy {
     /// It is not downloaded.
     Unused,
-    /// It is absent if no node keeps its block.
+    /// If no node keeps its block, it has only the events, and no sender.
     Optional,
     /// The conversion fails without it.
     Required,
@@ -127,11 +129,11 @@ async fn download_origin(
                     == Some("history_unavailable") =>
         {
             tracing::warn!(
-                "no node keeps the first attempt of call {}, so its events have the sender of the retry {}",
+                "no node keeps the first attempt of call {}, so the events of its retry {} have no sender",
                 settlement["args"]["id"],
                 settlement["id"]
             );
-            Ok(None)
+            Ok(Some(move_events(settlement, Value::Null)))
         }
         result => result.map(Some),
     }

@@ -35,9 +35,9 @@ impl RowFilter {
             let items = self.select_items(subject, receipt).into_iter();
             items.map(move |item| Row { receipt, item })
         };
-        // The transaction that drew has its row at its own height.
+        // The calls of the transaction that drew have their rows at its own height.
         let settled_rows = (complete.origin.iter().flat_map(iter_rows))
-            .filter(|row| !std::ptr::eq(row.item, row.receipt));
+            .filter(|row| !iter_calls(row.receipt).any(|call| std::ptr::eq(row.item, call)));
         iter_rows(&complete.receipt).chain(settled_rows).collect()
     }
 

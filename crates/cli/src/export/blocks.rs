@@ -17,7 +17,7 @@ use serde_json::value::RawValue;
 use super::spool::{Column, RowBatch, Spool};
 use crate::history_range::{
     check_range_start, download_block, download_block_id, download_slot, encode_query,
-    find_first_height, resolve_range, wait_for_range_end,
+    find_first_height, is_block_abandoned, resolve_range, wait_for_range_end,
 };
 use crate::options::Network;
 use crate::time::PastTime;
@@ -168,6 +168,20 @@ impl BlockSelection {
         saved_heights: Range<u64>,
         saved_id: Value,
     ) -> anyhow::Result<Option<(Range<u64>, Value)>> {
+        let is_abandoned = async || {
+            let height = saved_heights.end - 1;
+            let is_abandoned = is_block_abandoned(network, height, &saved_id).await?;
+            if is_abandoned {
+                tracing::warn!(
+                    "a recovery has abandoned blocks of this export, so it starts again"
+                );
+            }
+            anyhow::Ok(is_abandoned)
+        };
+        // The resumed chain can lack the heights that are requested below.
+        if is_abandoned().await? {
+            return Ok(None);
+        }
         let is_age = |time| matches!(time, Some(PastTime::Age { .. }));
         let has_fixed_end = self.to_height.is_some() || self.to.is_some() && !is_age(self.to);
         let mut heights = saved_heights.clone();
@@ -190,11 +204,7 @@ impl BlockSelection {
         }
         // In this order, a recovery between the two requests fails a later check.
         let last_id = download_block_id(network, heights.end - 1).await?;
-        if download_block_id(network, saved_heights.end - 1).await? != saved_id {
-            tracing::warn!("a recovery has abandoned blocks of this export, so it starts again");
-            return Ok(None);
-        }
-        Ok(Some((heights, last_id)))
+        Ok((!is_abandoned().await?).then_some((heights, last_id)))
     }
 
     /// Returns the rows and the ids of one block, or with a topic the rows of `heights`.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::spool::{Column, RowBatch, Spool};
-use crate::history_range::download_block_id;
+use crate::history_range::{download_block_id, is_block_abandoned};
 use crate::options::Network;
 
 const PAGE_SIZE: usize = 1_000;
@@ -66,7 +66,7 @@ const ABANDONED_REASON: RestartReason = "a recovery has abandoned the export's b
 
 impl Position {
     async fn is_abandoned(&self, network: &Network) -> anyhow::Result<bool> {
-        Ok(download_block_id(network, self.height).await? != self.block_id)
+        is_block_abandoned(network, self.height, &self.block_id).await
     }
 }
 

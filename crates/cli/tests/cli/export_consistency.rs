@@ -138,6 +138,28 @@ fn table_export_that_resumes_after_a_recovery_has_no_abandoned_rows() {
 }
 
 #[test]
+fn exports_start_again_while_a_recovered_chain_is_below_their_height() {
+    let workspace = Workspace::new();
+    workspace.run_json(
+        "devnet backfill --dir net --producers 1 --accounts 1500 --worker-threads 2 --blocks 1000",
+    );
+    let devnet = TestDevnet::from_workspace(workspace);
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 1_001);
+    devnet.run_json("blocks export --devnet net --to-height 2 --output backup.blocks");
+    let receipts = "export receipts --action absent --output receipts.csv --devnet net";
+    interrupt_after_last_block(&devnet, receipts, "receipts.csv");
+    let table = "export table arcade balances --output balances.csv";
+    interrupt_after_first_page(&devnet, table);
+    recover_at_height_2(&devnet);
+    devnet.wait_for_height("p0", 3);
+    for command in [receipts, &format!("{table} --devnet net")] {
+        let completion = devnet.run_command(command).expect_success();
+        assert!(completion.stderr.contains("starts again"), "{command}");
+    }
+}
+
+#[test]
 fn table_export_at_mixed_heights_keeps_a_field_that_is_renamed_meanwhile() {
     let devnet = start_contract_devnet("");
     let deploy_field = |name: &str| {
@@ -183,7 +205,9 @@ fn retried_call_has_the_row_and_the_events_of_its_original_sender() {
     }
     let run_json = |command: &str| devnet.run_json(&format!("{command} --devnet net"));
     run_json("contract pause vault");
-    let result = run_json("contract call game play --sender player0 --max-cpu-us 5000");
+    let result = run_json(
+        r#"contract call arcade transfer {"to":"player1","amount":100} --then game play {} --sender player0 --max-cpu-us 5000"#,
+    );
     let call_id = result["receipt"]["calls"][0]["id"].as_str().unwrap();
     run_json("contract resume vault");
     run_json(&format!("tx retry {call_id} --sender player1"));
@@ -204,11 +228,14 @@ fn retried_call_has_the_row_and_the_events_of_its_original_sender() {
             [["player0", "vault", "paid"]]
         );
     }
-    assert_eq!(run_json("export events --output all.csv")["row_count"], 1);
+    let events = run_json("export events --contract vault --output all.csv");
+    assert_eq!(events["row_count"], 1);
+    let transfers = run_json("export receipts --action transfer --output transfers.csv");
+    assert_eq!(transfers["row_count"], 1);
 
-    // A mirror must not stop if no node has the first attempt.
+    // If no node has the first attempt, a mirror neither stops nor guesses the sender.
     let height = devnet.get_height("p0");
-    for (is_pruned, expected_sender) in [(false, "player0"), (true, "player1")] {
+    for (is_pruned, expected_sender) in [(false, "player0"), (true, "unknown")] {
         let path = devnet.get_path(format!("{expected_sender}.db"));
         let database = TestDatabase(format!("sqlite:{}", path.display()));
         let range = format!("--from-height 1 --until-height {height}");
@@ -221,8 +248,12 @@ fn retried_call_has_the_row_and_the_events_of_its_original_sender() {
         })
         .expect_success();
         assert_eq!(
-            database.query(r#"SELECT _sender, "to" FROM vault_paid_events"#),
+            database.query(r#"SELECT coalesce(_sender, 'unknown'), "to" FROM vault_paid_events"#),
             [[expected_sender, "player0"]]
+        );
+        assert_eq!(
+            database.query("SELECT sender FROM receipts WHERE action = 'transfer'"),
+            [["player0"]]
         );
     }
 

@@ -204,6 +204,25 @@ async fn missing_history_is_requested_from_the_other_nodes_behind_a_url() {
 }
 
 #[tokio::test]
+async fn history_is_not_unavailable_while_a_node_is_down() {
+    for pruned_index in [0, 1] {
+        let (nodes, client) = start_nodes().await;
+        client.select_node().await.unwrap();
+        nodes[pruned_index].edit_script().unavailable_count = u32::MAX;
+        nodes[pruned_index].edit_script().height = 76;
+        nodes[1 - pruned_index].edit_script().is_down = true;
+        assert!(read_height(&client).await.unwrap_err().is_transient());
+    }
+    let ([pruned, _], _) = start_nodes().await;
+    pruned.edit_script().unavailable_count = u32::MAX;
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let refusing_url = socket.local_addr().unwrap().to_string();
+    let client = Client::new([&pruned.url, &refusing_url]).unwrap();
+    assert!(read_height(&client).await.unwrap_err().is_transient());
+}
+
+#[tokio::test]
 async fn history_behind_a_round_robin_proxy_comes_from_the_node_with_the_earliest_blocks() {
     for first_heights in [vec![0, 50], vec![50, 0], vec![0, 50, 50, 50]] {
         let ([proxy, _], _) = start_nodes().await;

@@ -52,6 +52,8 @@ async fn refusal_is_reported_only_if_no_copy_can_have_been_admitted() {
     );
     for first in [
         json!({ "status": "pending" }),
+        json!({ "status": "unknown" }),
+        json!({ "status": "unknown", "error": create_error("overloaded", true) }),
         Value::Null,
         create_refusal("expired"),
         create_refusal("history_unavailable"),
