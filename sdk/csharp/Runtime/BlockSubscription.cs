@@ -1,5 +1,6 @@
 using System;
 using System.Collections.Generic;
+using System.Diagnostics;
 using System.Globalization;
 using System.Linq;
 using System.Text.RegularExpressions;
@@ -24,11 +25,14 @@ namespace Meterchain
     /// <summary>Receives each matching block once and in order.</summary>
     internal sealed class BlockSubscription : Subscription
     {
+        private const double SlotDurationMs = 500;
+
         private static readonly Regex CursorPattern = new(@"^(([0-9]{1,18})-[0-9]+-[0-9a-f]{64})@([0-9]{1,10})\z");
 
         private readonly Json _request;
         private readonly long _lastHeight;
         private long? _nextHeight;
+        private long _firstSlot;
 
         /// <summary><c>HEIGHT-SLOT-ID</c> of the last block that has passed, and the incarnation in which it did.</summary>
         private (string Reference, long Incarnation)? _after;
@@ -48,6 +52,7 @@ namespace Meterchain
         /// <summary>Returns the next block in whose receipts <paramref name="selectItems"/> finds anything, or null at the end.</summary>
         public async Task<Block<T>?> ReceiveBlockAsync<T>(Func<Receipt, IEnumerable<T>> selectItems, CancellationToken cancellation)
         {
+            if (_nextHeight is null) await FindStartAsync(cancellation);
             while (!(_nextHeight > _lastHeight) && await ReceiveMessageAsync(cancellation) is Json message)
             {
                 Json block = message["block"];
@@ -62,6 +67,7 @@ namespace Meterchain
                 string reference = $"{block["height"]}-{block["slot"]}-{block["id"].GetString()}";
                 long height = block["height"].GetInt64();
                 (_after, _nextHeight) = ((reference, Incarnation), height + 1);
+                if (block["slot"].GetInt64() < _firstSlot) continue;
                 List<T> items = block["transactions"].Items.SelectMany(receipt => selectItems(new Receipt(receipt))).ToList();
                 if (items.Count > 0) return new Block<T>(height, $"{reference}@{Incarnation}", items);
             }
@@ -71,5 +77,29 @@ namespace Meterchain
         protected override Json CreateRequest() => _request.Merge(_after is var (reference, incarnation)
             ? Json.CreateObject(("after", reference), ("incarnation", incarnation))
             : Json.CreateObject(("from_height", _nextHeight)));
+
+        /// <summary>
+        /// Starts at the next block if a node answers within half a slot. Otherwise it counts back, so that a node's failure
+        /// hides no transaction that runs from now on.
+        /// </summary>
+        private async Task FindStartAsync(CancellationToken cancellation)
+        {
+            (Stopwatch clock, long incarnation, long seenHeight) = (Stopwatch.StartNew(), Transport.Incarnation, Transport.MinHeight);
+            using var request = CancellationTokenSource.CreateLinkedTokenSource(cancellation, ClosingToken);
+            Response head;
+            try
+            {
+                head = await Transport.RequestAsync("/v1/chain", null, request.Token, hasTimeout: false);
+            }
+            catch (OperationCanceledException) when (ClosingToken.IsCancellationRequested)
+            {
+                return;
+            }
+            double elapsedSlots = clock.Elapsed.TotalMilliseconds / SlotDurationMs;
+            // A transaction runs at most one slot after its block's time, and a slot has at most one block.
+            long slotCount = elapsedSlots < 0.5 ? 0 : (long)elapsedSlots + 2;
+            _nextHeight = Math.Max(head.Height - slotCount, head.Incarnation == incarnation ? seenHeight : 0) + 1;
+            _firstSlot = head.Slot - slotCount + 1;
+        }
     }
 }

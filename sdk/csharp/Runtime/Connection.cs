@@ -30,6 +30,7 @@ namespace Meterchain
         /// <summary>Doubles with each timeout until the next answer, so that a slow link makes progress.</summary>
         public int TimeoutFactor { get; set; } = 1;
 
+        /// <summary>The one that new operations use. Any other closes once it is idle.</summary>
         public Connection? Connection { get; set; }
     }
 
@@ -276,6 +277,10 @@ namespace Meterchain
                 {
                     _probeTime = now;
                     SendJson(("type", "get_status"));
+                }
+                else if (_probeTime is null && _waiters.Count + _inboxes.Count == 0 && Node.Connection != this)
+                {
+                    CloseAsUnreachable("the connection was replaced");
                 }
             }
         }

@@ -15,11 +15,18 @@ namespace Meterchain
         /// <summary>Clients that have failed together must not return together.</summary>
         private const double MaxJitter = 0.5;
 
+        /// <summary>
+        /// A URL can be a proxy, whose nodes differ in their history. If it picks one of three at random, this many
+        /// connections miss a given node twice in a million times.
+        /// </summary>
+        private const int AttemptsPerUrl = 32;
+
         private readonly Transport _transport;
-        private readonly HashSet<Node> _exhaustedNodes = new();
+        private readonly Dictionary<Node, int> _permanentErrorCounts = new();
         private readonly List<long?> _requestedDelaysMs = new();
         private long _backoffMs = MinBackoffMs;
         private MeterchainException? _lastFailure;
+        private Connection? _connection;
 
         public Failover(Transport transport) => (_transport, Node) = (transport, transport.CurrentNode);
 
@@ -36,9 +43,11 @@ namespace Meterchain
             ? error.Code != "allowance_exceeded"
             : IsPermanent(error) || error.Code is "unreachable" or "node_behind" or "node_stale" or "internal_error";
 
+        public async Task<Connection> ConnectAsync(CancellationToken cancellation) => _connection = await _transport.ConnectAsync(Node, cancellation);
+
         public void ResetBackoff()
         {
-            _exhaustedNodes.Clear();
+            _permanentErrorCounts.Clear();
             _requestedDelaysMs.Clear();
             _backoffMs = MinBackoffMs;
         }
@@ -49,11 +58,15 @@ namespace Meterchain
             List<Node> nodes = _transport.Nodes;
             _lastFailure = error;
             if (error.Code is not ("unreachable" or "wrong_chain")) LastAnswer = error;
-            if (IsPermanent(error)) _exhaustedNodes.Add(Node);
-            if (_exhaustedNodes.Count == nodes.Count) throw Error;
+            if (IsPermanent(error)) _permanentErrorCounts[Node] = CountPermanentErrors(Node) + (error is ApiException ? 1 : AttemptsPerUrl);
+            if (nodes.All(node => CountPermanentErrors(node) >= AttemptsPerUrl)) throw Error;
+            bool mayHaveOtherNode = IsPermanent(error) && CountPermanentErrors(Node) < AttemptsPerUrl;
+            // The connection stays open while other operations use it.
+            if (mayHaveOtherNode && Node.Connection == _connection) Node.Connection = null;
             Node nextNode = nodes[(nodes.IndexOf(Node) + 1) % nodes.Count];
             if (_transport.CurrentNode == Node) _transport.CurrentNode = nextNode;
             Node = nextNode;
+            if (mayHaveOtherNode) return;
             _requestedDelaysMs.Add((error as ApiException)?.Details["retry_after_ms"] is { IsNull: false } requested ? requested.GetInt64() : null);
             if (_requestedDelaysMs.Count < nodes.Count) return;
             long delayMs = Math.Max(_backoffMs, _requestedDelaysMs.Min() ?? 0);
@@ -61,6 +74,8 @@ namespace Meterchain
             _backoffMs = Math.Min(2 * delayMs, MaxBackoffMs);
             await Task.Delay(TimeSpan.FromMilliseconds(delayMs * (1 + MaxJitter * _transport.Random.NextDouble())), cancellation);
         }
+
+        private int CountPermanentErrors(Node node) => _permanentErrorCounts.TryGetValue(node, out int count) ? count : 0;
 
         private static bool IsPermanent(MeterchainException error) => error.Code is "history_unavailable" or "state_unavailable" or "wrong_chain";
     }

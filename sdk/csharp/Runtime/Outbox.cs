@@ -12,7 +12,7 @@ namespace Meterchain
     {
         private readonly Transport _transport;
         private readonly string? _directory;
-        private FileStream? _lockFile;
+        private DirectoryLock? _lock;
         private bool _isDisposed;
 
         /// <summary>By chain and intent, then by id. It omits the transactions of running calls.</summary>
@@ -21,26 +21,21 @@ namespace Meterchain
         public Outbox(Transport transport)
         {
             (_transport, _directory) = (transport, transport.Options.OutboxDirectory);
-            UseDirectory(directory =>
+            try
             {
-                Directory.CreateDirectory(directory);
-                // A second client would resend transactions that this one reports as refused.
-                _lockFile = new FileStream(Path.Combine(directory, "lock"), FileMode.OpenOrCreate, FileAccess.Write, FileShare.None);
-                // On Mono, FileShare excludes only the same process. Other runtimes cannot lock a range on every system.
-                if (Type.GetType("Mono.Runtime") is not null) _lockFile.Lock(0, 1);
-                foreach (string path in Directory.GetFiles(directory, "*.tx"))
-                {
-                    byte[] data = File.ReadAllBytes(path);
-                    if (data.Length == 0) File.Delete(path);
-                    else MarkPending(Path.GetFileName(path).Split('.')[0], new SignedTransaction(data));
-                }
-            });
+                UseDirectory(OpenDirectory);
+            }
+            catch
+            {
+                Dispose();
+                throw;
+            }
         }
 
         public void Dispose()
         {
             _isDisposed = true;
-            _lockFile?.Dispose();
+            _lock?.Dispose();
         }
 
         public List<SignedTransaction> ListPending(string chainId) =>
@@ -95,6 +90,19 @@ namespace Meterchain
             });
         }
 
+        private void OpenDirectory(string directory)
+        {
+            Directory.CreateDirectory(directory);
+            // A second client would resend transactions that this one reports as refused.
+            _lock = new DirectoryLock(directory);
+            foreach (string path in Directory.GetFiles(directory, "*.tx"))
+            {
+                byte[] data = File.ReadAllBytes(path);
+                if (data.Length == 0) File.Delete(path);
+                else MarkPending(Path.GetFileName(path).Split('.')[0], new SignedTransaction(data));
+            }
+        }
+
         private static string GetPath(string directory, string chainId, SignedTransaction transaction) =>
             Path.Combine(directory, $"{chainId}.{transaction.Id}.tx");
 
@@ -142,6 +150,7 @@ namespace Meterchain
             try
             {
                 if (_isDisposed) throw new IOException("the client is closed");
+                _lock?.RenewLock();
                 operation(_directory);
             }
             catch (Exception cause) when (cause is IOException or UnauthorizedAccessException)

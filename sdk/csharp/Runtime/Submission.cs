@@ -59,7 +59,7 @@ namespace Meterchain
 
         private async Task<Receipt> SubmitCopyAsync(CancellationToken cancellation)
         {
-            Connection connection = await _transport.ConnectAsync(_failover.Node, cancellation);
+            Connection connection = await _failover.ConnectAsync(cancellation);
             _unrefusedCount++;
             Json result = await connection.SubmitAsync(_transaction, cancellation);
             Receipt? receipt = result["receipt"].IsNull ? null : new Receipt(result["receipt"]);
@@ -71,6 +71,7 @@ namespace Meterchain
                 _isDecided = true;
                 throw new MeterchainException("expired", $"transaction {_transaction.Id} has expired without being executed", _failover.LastAnswer);
             }
+            if (result["error"].IsNull) throw new MeterchainException("unreachable", $"{connection.Node.Name} has not decided transaction {_transaction.Id}");
             var error = new ApiException(result["error"]);
             if (status == "refused")
             {

@@ -45,21 +45,26 @@ namespace Meterchain
     }
 
     /// <summary>A subscription that moves to another node after each failure.</summary>
+#pragma warning disable CA1001 // A CancellationTokenSource without a timer needs no disposal.
     internal abstract class Subscription
+#pragma warning restore CA1001
     {
         private readonly Transport _transport;
+        private readonly CancellationTokenSource _closing = new();
         private Failover? _failover;
         private Inbox? _inbox;
-        private bool _isClosed;
 
         protected Subscription(Transport transport) => _transport = transport;
+
+        protected Transport Transport => _transport;
+        protected CancellationToken ClosingToken => _closing.Token;
 
         /// <summary>The incarnation of the last message.</summary>
         protected long Incarnation { get; private set; }
 
         public void Close()
         {
-            _isClosed = true;
+            _closing.Cancel();
             _inbox?.AddMessage(Json.Null, 0);
             Unsubscribe();
         }
@@ -71,12 +76,12 @@ namespace Meterchain
         protected async Task<Json?> ReceiveMessageAsync(CancellationToken cancellation)
         {
             _failover ??= new Failover(_transport);
-            while (!_isClosed)
+            while (!_closing.IsCancellationRequested)
             {
                 try
                 {
-                    Inbox inbox = _inbox ??= (await _transport.ConnectAsync(_failover.Node, cancellation)).Subscribe(CreateRequest());
-                    if (_isClosed) break;
+                    Inbox inbox = _inbox ??= (await _failover.ConnectAsync(cancellation)).Subscribe(CreateRequest());
+                    if (_closing.IsCancellationRequested) break;
                     Json message = await inbox.ReceiveMessageAsync(cancellation);
                     if (message.IsNull)
                     {

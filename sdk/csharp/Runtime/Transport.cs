@@ -25,9 +25,8 @@ namespace Meterchain
     internal sealed class Transport
     {
         private readonly TaskScheduler _scheduler = new ConcurrentExclusiveSchedulerPair().ExclusiveScheduler;
+        private readonly List<Connection> _connections = new();
         private MeterchainException? _closingError;
-        private long _incarnation;
-        private long _minHeight;
 
         public Transport(IEnumerable<string> urls, ClientOptions options)
         {
@@ -41,6 +40,8 @@ namespace Meterchain
         public Node CurrentNode { get; set; }
         public ClientOptions Options { get; }
         public string? ChainId { get; private set; }
+        public long Incarnation { get; private set; }
+        public long MinHeight { get; private set; }
         public Signer? Signer { get; set; }
         public Random Random { get; } = new();
 
@@ -56,48 +57,54 @@ namespace Meterchain
         public void Close()
         {
             _closingError = new MeterchainException("client_closed", "the client is closed");
-            foreach (Node node in Nodes) node.Connection?.Close(_closingError);
+            foreach (Connection connection in _connections) connection.Close(_closingError);
         }
 
         public async Task<Connection> ConnectAsync(Node node, CancellationToken cancellation)
         {
             cancellation.ThrowIfCancellationRequested();
             if (_closingError is not null) throw _closingError;
-            if (node.Connection is not { Error: null } connection) node.Connection = connection = new Connection(node, Options, CheckStatus);
+            if (node.Connection is not { Error: null } connection)
+            {
+                node.Connection = connection = new Connection(node, Options, CheckStatus);
+                _connections.RemoveAll(other => other.Error is not null);
+                _connections.Add(connection);
+            }
             await connection.WaitUntilOpenAsync(cancellation);
             if (Signer is not null) connection.Authenticate(Signer);
-            connection.RequireHeight(_minHeight);
+            connection.RequireHeight(MinHeight);
             return connection;
         }
 
         /// <summary>Keeps later reads from being older than <paramref name="height"/>. Throws if a recovery has intervened.</summary>
         public void AcceptHeight(Connection connection, long height)
         {
-            if (connection.Incarnation != _incarnation) throw CreateRecoveryError(connection.Node);
-            _minHeight = Math.Max(_minHeight, height);
+            if (connection.Incarnation != Incarnation) throw CreateRecoveryError(connection.Node);
+            MinHeight = Math.Max(MinHeight, height);
         }
 
         /// <summary>A higher <paramref name="incarnation"/> discards the heights and the connections of the previous one.</summary>
         public void AcceptIncarnation(Node source, long incarnation)
         {
-            if (incarnation < _incarnation) throw CreateRecoveryError(source);
-            if (incarnation == _incarnation) return;
-            (_incarnation, _minHeight) = (incarnation, 0);
-            foreach (Node node in Nodes.Where(node => node.Connection?.Incarnation is not null)) node.Connection!.Close(CreateRecoveryError(node));
+            if (incarnation < Incarnation) throw CreateRecoveryError(source);
+            if (incarnation == Incarnation) return;
+            (Incarnation, MinHeight) = (incarnation, 0);
+            foreach (Connection connection in _connections.Where(connection => connection.Incarnation is not null))
+                connection.Close(CreateRecoveryError(connection.Node));
         }
 
         /// <summary>Repeats a GET, or with <paramref name="body"/> a POST, until the answer does not depend on the node.</summary>
-        public async Task<Response> RequestAsync(string path, Json? body, CancellationToken cancellation)
+        public async Task<Response> RequestAsync(string path, Json? body, CancellationToken cancellation, bool hasTimeout = true)
         {
             var failover = new Failover(this);
-            using var deadline = Tasks.CreateDeadline(Options.RetryTimeout, cancellation);
+            using var deadline = Tasks.CreateDeadline(hasTimeout ? Options.RetryTimeout : Timeout.InfiniteTimeSpan, cancellation);
             try
             {
                 while (true)
                 {
                     try
                     {
-                        return await RequestNodeAsync(failover.Node, path, body?.ToString(), deadline.Token);
+                        return await RequestNodeAsync(await failover.ConnectAsync(deadline.Token), path, body?.ToString(), deadline.Token);
                     }
                     catch (MeterchainException error) when (Failover.IsNodeSpecific(error))
                     {
@@ -111,10 +118,10 @@ namespace Meterchain
             }
         }
 
-        private async Task<Response> RequestNodeAsync(Node node, string path, string? body, CancellationToken cancellation)
+        private async Task<Response> RequestNodeAsync(Connection connection, string path, string? body, CancellationToken cancellation)
         {
-            Connection connection = await ConnectAsync(node, cancellation);
-            long minHeight = _minHeight;
+            Node node = connection.Node;
+            long minHeight = MinHeight;
             Json message = await connection.RequestAsync(path, body, cancellation);
             var response = new Response(Json.Parse(message["body"].GetString()), message["headers"]);
             ApiException? error = message["status"].GetInt64() >= 400 ? new ApiException(response.Body["error"]) : null;
@@ -136,6 +143,6 @@ namespace Meterchain
         }
 
         private MeterchainException CreateRecoveryError(Node node) =>
-            new("node_stale", $"the answer of {node.Name} precedes the recovery of incarnation {_incarnation}");
+            new("node_stale", $"the answer of {node.Name} precedes the recovery of incarnation {Incarnation}");
     }
 }

@@ -34,8 +34,22 @@ class Node:
     socket_url: str
     name: str
     """The URL without its password."""
+    headers: dict[str, str]
+    connection: "Connection | None" = None
+    """The one that new operations use. Any other closes once it is idle."""
     timeout_factor: int = 1
     """Doubles with each timeout until the next answer, so that a slow link makes progress."""
+
+
+class _Socket(ClientConnection):
+    """Reports each part of a message, because a large one can outlast any timeout."""
+
+    on_data: Callable[[], None] | None = None
+
+    def data_received(self, data: bytes) -> None:
+        if self.on_data:
+            self.on_data()
+        super().data_received(data)
 
 
 class Subscription:
@@ -163,8 +177,15 @@ class Connection:
         socket = None
         try:
             socket = await connect(
-                self.node.socket_url, open_timeout=None, ping_interval=None, max_size=None
+                self.node.socket_url,
+                additional_headers=self.node.headers,
+                create_connection=_Socket,
+                open_timeout=None,
+                ping_interval=None,
+                max_size=None,
             )
+            assert isinstance(socket, _Socket)
+            socket.on_data = self._record_activity
             tasks.append(asyncio.create_task(self._write_messages(socket)))
             while not self.error:
                 self._handle_message(await socket.recv())
@@ -206,10 +227,15 @@ class Connection:
                 if now - self._message_time > factor * self._response_timeout:
                     self._probe_time = now
                     self._send_json({"type": "get_status"})
+            elif self.node.connection is not self:
+                self._close_as_unreachable("the connection was replaced")
+
+    def _record_activity(self) -> None:
+        self._message_time, self._probe_time = time.monotonic(), None
 
     def _handle_message(self, text: str | bytes) -> None:
         message: Message = json.loads(text)
-        self._message_time, self._probe_time = time.monotonic(), None
+        self._record_activity()
         if message["type"] in ("response", "result", "block", "rows"):
             self.node.timeout_factor = 1
         match message["type"]:

@@ -1,6 +1,7 @@
 """Subscriptions to blocks and rows, which keep their position across nodes."""
 
 import re
+import time
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from dataclasses import dataclass
@@ -15,6 +16,7 @@ T = TypeVar("T")
 K = TypeVar("K")
 V = TypeVar("V")
 _CURSOR_PATTERN = re.compile(r"((\d+)-\d+-[0-9a-f]{64})@(\d+)")
+_SLOT_DURATION = 0.5
 
 
 @dataclass(frozen=True)
@@ -48,6 +50,22 @@ class RowView(Generic[K, V]):
     """Whether an upgrade is rebuilding the index. `rows` are then the last known ones."""
 
 
+async def _find_start(transport: Transport) -> tuple[int, int]:
+    """Returns the first height and slot of a feed that begins now.
+
+    That is the next block if a node answers within half a slot. Otherwise it counts back, so that a
+    node's failure hides no transaction that runs from now on.
+    """
+    start_time, incarnation = time.monotonic(), transport.incarnation
+    seen_height = transport.min_height
+    head = await transport.request("/v1/chain", has_timeout=False)
+    elapsed_slots = (time.monotonic() - start_time) / _SLOT_DURATION
+    # A transaction runs at most one slot after its block's time, and a slot has at most one block.
+    slot_count = 0 if elapsed_slots < 0.5 else int(elapsed_slots) + 2
+    min_height = seen_height if head.incarnation == incarnation else 0
+    return max(head.height - slot_count, min_height) + 1, head.slot - slot_count + 1
+
+
 async def follow_blocks(
     transport: Transport,
     query: Message,
@@ -56,6 +74,9 @@ async def follow_blocks(
     to_height: int | None,
 ) -> AsyncGenerator[tuple[Message, str], None]:
     """Yields each matching block with its cursor, once and in order."""
+    from_slot = 0
+    if after is None and from_height is None:
+        from_height, from_slot = await _find_start(transport)
     position: Message = {"from_height": from_height}
     next_height = from_height or 0
     if after is not None:
@@ -74,7 +95,8 @@ async def follow_blocks(
                 reference = f"{block['height']}-{block['slot']}-{block['id']}"
                 position = {"after": reference, "incarnation": incarnation}
                 next_height = block["height"] + 1
-                yield block, f"{reference}@{incarnation}"
+                if block["slot"] >= from_slot:
+                    yield block, f"{reference}@{incarnation}"
             elif message["type"] == "unsubscribed":
                 return
             elif message["next_height"] >= next_height:

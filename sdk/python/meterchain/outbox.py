@@ -1,10 +1,10 @@
 """The transactions whose outcome the application has not received."""
 
 import os
-import sqlite3
 from contextlib import suppress
 
 from .errors import MeterchainError, PendingTransactionError, UnknownOutcomeError
+from .outbox_file import OutboxFile
 from .receipt import Receipt
 from .submission import submit_until_decided
 from .transaction import SignedTransaction
@@ -18,34 +18,20 @@ class Outbox:
         self._transport = transport
         # By chain and intent, then by id. It omits the transactions of running calls.
         self._pending: dict[tuple[str, bytes], dict[str, SignedTransaction]] = {}
-        self._database = None
-        if path is None:
-            return
-        try:
-            self._database = sqlite3.connect(path, timeout=0, isolation_level=None)
-            # A second client would resend transactions that this one reports as refused.
-            self._database.executescript(
-                """PRAGMA locking_mode = EXCLUSIVE;
-                PRAGMA journal_mode = WAL;
-                PRAGMA synchronous = FULL;
-                CREATE TABLE IF NOT EXISTS transactions
-                    (chain_id TEXT, id TEXT, data BLOB, PRIMARY KEY (chain_id, id));"""
-            )
-            for chain_id, data in self._database.execute("SELECT chain_id, data FROM transactions"):
-                self._mark_pending(chain_id, SignedTransaction(data))
-        except sqlite3.Error as cause:
-            raise MeterchainError("storage_failed", f"cannot open {path}: {cause}") from cause
+        self._file = None if path is None else OutboxFile(path)
 
     def close(self) -> None:
-        if self._database:
-            self._database.close()
+        if self._file:
+            self._file.close()
 
     def list_pending(self, chain_id: str) -> list[SignedTransaction]:
+        self._load_pending()
         groups = [group for key, group in self._pending.items() if key[0] == chain_id]
         return [transaction for group in groups for transaction in group.values()]
 
     def check_intent(self, chain_id: str, intent: bytes) -> None:
         """Raises if a transaction with `intent` is pending."""
+        self._load_pending()
         for transaction in self._pending.get((chain_id, intent), {}).values():
             raise PendingTransactionError(transaction)
 
@@ -54,6 +40,7 @@ class Outbox:
     ) -> Receipt:
         """Stores `transaction` from before its first copy until its outcome is known."""
         try:
+            self._load_pending()
             self._execute(
                 "REPLACE INTO transactions VALUES (?, ?, ?)",
                 chain_id,
@@ -78,6 +65,7 @@ class Outbox:
         return receipt
 
     def remove(self, chain_id: str, transaction: SignedTransaction) -> None:
+        self._load_pending()
         key = (chain_id, transaction.intent)
         self._pending.get(key, {}).pop(transaction.id, None)
         if not self._pending.get(key):
@@ -97,9 +85,13 @@ class Outbox:
     def _mark_pending(self, chain_id: str, transaction: SignedTransaction) -> None:
         self._pending.setdefault((chain_id, transaction.intent), {})[transaction.id] = transaction
 
+    def _load_pending(self) -> None:
+        """Another process can have used the file since a fork."""
+        if self._file and (records := self._file.take_new_records()) is not None:
+            self._pending.clear()
+            for chain_id, data in records:
+                self._mark_pending(chain_id, SignedTransaction(data))
+
     def _execute(self, statement: str, *values: object) -> None:
-        try:
-            if self._database:
-                self._database.execute(statement, values)
-        except sqlite3.Error as cause:
-            raise MeterchainError("storage_failed", f"the outbox has failed: {cause}") from cause
+        if self._file:
+            self._file.execute_statement(statement, *values)

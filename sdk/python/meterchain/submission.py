@@ -28,7 +28,7 @@ async def submit_until_decided(
         async with asyncio.timeout(timeout):
             while True:
                 try:
-                    connection = await transport.connect(failover.node)
+                    connection = await failover.connect_node()
                     unrefused_count += 1
                     result = await connection.submit(transaction)
                     transport.accept_height(connection, result.get("receipt", {}).get("height", 0))
@@ -45,6 +45,10 @@ async def submit_until_decided(
                     if failover.has_answer:
                         outcome.__cause__ = failover.error
                     break
+                if "error" not in result:
+                    message = f"{connection.node.name} has not decided transaction {transaction.id}"
+                    await failover.select_next_node(MeterchainError("unreachable", message))
+                    continue
                 outcome = ApiError(result["error"])
                 if result["status"] == "refused":
                     unrefused_count -= 1

@@ -1,12 +1,14 @@
 """The nodes of one chain, what the client has seen of it, and operations that fail over."""
 
 import asyncio
+import base64
 import json
 import random
+from collections import Counter
 from collections.abc import AsyncGenerator, Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
-from urllib.parse import urlsplit
+from urllib.parse import unquote_to_bytes, urlsplit
 
 from .connection import Connection, Message, Node
 from .errors import ApiError, MeterchainError
@@ -16,6 +18,9 @@ _MIN_BACKOFF = 0.1
 _MAX_BACKOFF = 3.0
 # Clients that have failed together must not return together.
 _MAX_JITTER_FACTOR = 1.5
+# A URL can be a proxy, whose nodes differ in their history. If it picks one of three at random,
+# this many connections miss a given node twice in a million times.
+_ATTEMPTS_PER_URL = 32
 # The same node would repeat these.
 _PERMANENT_CODES = ("history_unavailable", "state_unavailable", "wrong_chain")
 _NODE_SPECIFIC_CODES = (
@@ -37,6 +42,7 @@ def is_node_specific(error: MeterchainError) -> bool:
 @dataclass(frozen=True)
 class Response:
     body: Any
+    height: int
     slot: int
     incarnation: int
     protocol_version: int
@@ -47,8 +53,12 @@ def _create_node(url: str) -> Node:
     if parts.scheme not in ("http", "https") or not parts.hostname:
         raise ValueError("urls: expected a URL that starts with http:// or https://")
     scheme, path = parts.scheme.replace("http", "ws"), f"{parts.path.rstrip('/')}/v1/socket"
-    name = parts._replace(netloc=parts.netloc.rpartition("@")[2]).geturl()
-    return Node(parts._replace(scheme=scheme, path=path).geturl(), name)
+    headers = {}
+    if parts.username is not None:
+        credentials = unquote_to_bytes(f"{parts.username}:{parts.password or ''}")
+        headers["Authorization"] = f"Basic {base64.b64encode(credentials).decode()}"
+    parts = parts._replace(netloc=parts.netloc.rpartition("@")[2])
+    return Node(parts._replace(scheme=scheme, path=path).geturl(), parts.geturl(), headers)
 
 
 class Transport:
@@ -73,24 +83,26 @@ class Transport:
         self.retry_timeout = retry_timeout
         self._response_timeout = response_timeout
         self._feed_buffer_bytes = feed_buffer_bytes
-        self._connections: dict[Node, Connection] = {}
+        self._connections: set[Connection] = set()
         self._closing_error: MeterchainError | None = None
 
     async def close(self) -> None:
         self._closing_error = MeterchainError("client_closed", "the client is closed")
-        for connection in self._connections.values():
+        for connection in self._connections:
             connection.close(self._closing_error)
-        tasks = [connection.task for connection in self._connections.values()]
+        tasks = [connection.task for connection in self._connections]
         await asyncio.gather(*tasks, return_exceptions=True)
 
     async def connect(self, node: Node) -> Connection:
         if self._closing_error:
             raise self._closing_error
-        connection = self._connections.get(node)
+        connection = node.connection
         if connection is None or connection.error:
-            connection = self._connections[node] = Connection(
+            connection = node.connection = Connection(
                 node, self._response_timeout, self._feed_buffer_bytes, self._check_status
             )
+            self._connections = {other for other in self._connections if not other.task.done()}
+            self._connections.add(connection)
         await connection.wait_until_open()
         if self.signer:
             connection.authenticate(self.signer)
@@ -103,15 +115,17 @@ class Transport:
             raise self._create_recovery_error(connection.node)
         self.min_height = max(self.min_height, height)
 
-    async def request(self, path: str, body: object = None) -> Response:
+    async def request(
+        self, path: str, body: object = None, *, has_timeout: bool = True
+    ) -> Response:
         """Repeats a GET, or with `body` a POST, until the answer does not depend on the node."""
         text = None if body is None else json.dumps(body)
         failover = Failover(self)
         try:
-            async with asyncio.timeout(self.retry_timeout):
+            async with asyncio.timeout(self.retry_timeout if has_timeout else None):
                 while True:
                     try:
-                        return await self._request_node(failover.node, path, text)
+                        return await self._request_node(await failover.connect_node(), path, text)
                     except MeterchainError as error:
                         if not is_node_specific(error):
                             raise
@@ -125,7 +139,7 @@ class Transport:
         while True:
             subscription = None
             try:
-                connection = await self.connect(failover.node)
+                connection = await failover.connect_node()
                 subscription = connection.subscribe(create_request())
                 while (message := await subscription.receive_message())["type"] != "overflowed":
                     if message["type"] == "unsubscribed" and "error" in message:
@@ -146,9 +160,8 @@ class Transport:
                 if subscription:
                     connection.unsubscribe(subscription)
 
-    async def _request_node(self, node: Node, path: str, text: str | None) -> Response:
-        connection = await self.connect(node)
-        min_height = self.min_height
+    async def _request_node(self, connection: Connection, path: str, text: str | None) -> Response:
+        node, min_height = connection.node, self.min_height
         response = await connection.request(path, text)
         headers, body = response["headers"], json.loads(response["body"])
         error = ApiError(body["error"]) if response["status"] >= 400 else None
@@ -165,7 +178,7 @@ class Transport:
         if error:
             raise error
         version = int(headers["meterchain-protocol-version"])
-        return Response(body, int(headers["meterchain-slot"]), self.incarnation, version)
+        return Response(body, height, int(headers["meterchain-slot"]), self.incarnation, version)
 
     def _check_status(self, connection: Connection, status: Message) -> None:
         self.chain_id = self.chain_id or status["chain_id"]
@@ -182,7 +195,7 @@ class Transport:
             return
         if incarnation > self.incarnation:
             self.incarnation, self.min_height = incarnation, 0
-            for connection in self._connections.values():
+            for connection in self._connections:
                 if connection.incarnation is not None:
                     connection.close(self._create_recovery_error(connection.node))
         if incarnation < self.incarnation:
@@ -203,11 +216,16 @@ class Failover:
         self.error = MeterchainError("unreachable", f"{self.node.name} has not answered in time")
         """The failure that explains a timeout best."""
         self._transport = transport
+        self._connection: Connection | None = None
         self.has_answer = False
         self.reset_backoff()
 
+    async def connect_node(self) -> Connection:
+        self._connection = await self._transport.connect(self.node)
+        return self._connection
+
     def reset_backoff(self) -> None:
-        self._exhausted_nodes: set[Node] = set()
+        self._permanent_error_counts = Counter[Node]()
         self._requested_delays: list[float | None] = []
         self._backoff = _MIN_BACKOFF
 
@@ -217,14 +235,23 @@ class Failover:
         is_answer = error.code not in ("unreachable", "wrong_chain")
         if is_answer or not self.has_answer:
             self.error, self.has_answer = error, is_answer
+        counts = self._permanent_error_counts
         if error.code in _PERMANENT_CODES:
-            self._exhausted_nodes.add(self.node)
-        if len(self._exhausted_nodes) == len(nodes):
+            counts[self.node] += 1 if is_answer else _ATTEMPTS_PER_URL
+        if all(counts[node] >= _ATTEMPTS_PER_URL for node in nodes):
             raise self.error
+        may_have_other_node = (
+            error.code in _PERMANENT_CODES and counts[self.node] < _ATTEMPTS_PER_URL
+        )
+        if may_have_other_node and self.node.connection is self._connection:
+            # The connection stays open while other operations use it.
+            self.node.connection = None
         next_node = nodes[(nodes.index(self.node) + 1) % len(nodes)]
         if self._transport.current_node is self.node:
             self._transport.current_node = next_node
         self.node = next_node
+        if may_have_other_node:
+            return
         self._requested_delays.append(
             error.details.get("retry_after_ms") if isinstance(error, ApiError) else None
         )

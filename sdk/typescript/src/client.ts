@@ -70,6 +70,7 @@ import { hasHexField, reloadReceipt } from "./receipts.js";
 import { type CallScope, createScope, includesEntry, listScopeEntries } from "./scope.js";
 import {
   createBranchError,
+  findStart,
   isStaleRangeError,
   type ReceiptFilter,
   streamBlocks,
@@ -613,11 +614,21 @@ export class Client {
       const block = await this.#retryRequest(() => this.#loadCheckpoint(after, signal), signal, toHeight);
       origin = { block, incarnation: this.#transport.getIncarnation() };
     }
+    let fromSlot = 0;
     if (fromHeight === undefined) {
-      fromHeight = (await this.#retryRequest(() => this.#getReadyStatus(signal), signal)).final_height + 1;
+      const getStatus = () => this.#retryRequest(() => this.#getReadyStatus(signal), signal);
+      ({ fromHeight, fromSlot } = await findStart(this.#transport, getStatus));
       origin = { incarnation: this.#transport.getIncarnation() };
     }
-    yield* streamBlocks<B>(this.#transport, query, { fromHeight, toHeight, signal }, origin);
+    for await (const block of streamBlocks<B>(
+      this.#transport,
+      query,
+      { fromHeight, toHeight, signal },
+      origin,
+    )) {
+      if (block.slot < fromSlot) continue;
+      yield block;
+    }
   }
 
   /** Returns the block at `height`. Throws `branch_abandoned` unless it has `slot`. */

@@ -104,8 +104,6 @@ export class Submission {
     } else {
       this.#wasAdmitted ||= body?.status === "pending";
       this.isUnknownToNode = body?.status === "unknown" && !freshnessError;
-      if (this.isUnknownToNode)
-        this.result = findIncarnationError(this.transaction, transport.getIncarnation());
     }
   }
 
@@ -150,18 +148,6 @@ export class Submission {
       return false;
     return !isNodeSpecific(refusal);
   }
-}
-
-/** Returns what a node of `chain_incarnation` would answer to a transaction of an earlier one. */
-function findIncarnationError(
-  transaction: SignedTransaction,
-  chain_incarnation: number,
-): ApiError | undefined {
-  const incarnation = findIncarnation(transaction);
-  if (incarnation === undefined || incarnation >= chain_incarnation) return undefined;
-  const message = `transaction ${transaction.id} is of incarnation ${incarnation}, and the chain is in ${chain_incarnation}`;
-  const details = { incarnation, chain_incarnation };
-  return new ApiError({ code: "wrong_incarnation", message, retryable: false, details });
 }
 
 /** Sends `submissions` to one node after another, until each has a result or `timeoutMs` has passed. */
@@ -241,7 +227,10 @@ async function submitOverSocket(
   return false;
 }
 
-/** Asks the current node for the outcome of `submission` without sending it, and waits up to `waitMs` for one. */
+/**
+ * Asks the current node for the outcome of `submission`, and waits up to `waitMs` for one. It sends the transaction only
+ * if that is of an earlier incarnation: no copy can run then, and only a refusal proves that none has.
+ */
 export async function pollSubmission(
   transport: Transport,
   submission: Submission,
@@ -257,6 +246,9 @@ export async function pollSubmission(
       if (!(error instanceof MeterchainError)) throw error;
       submission.recordError(error);
     }
+    const incarnation = findIncarnation(submission.transaction) ?? Infinity;
+    if (submission.isUnknownToNode && incarnation < transport.getIncarnation())
+      await submitToNode(transport, node, [submission], 0);
     if (submission.result) return waitForOlderReads(transport, [submission]);
     transport.skipNode(node);
   } while (submission.shouldRetryAtOnce);

@@ -16,6 +16,7 @@ const BLOCK_WAIT_MS = 1_000;
 const MAX_BLOCK_WAIT_MS = 5_000;
 /** A browser opens six HTTP/1.1 connections to a host, for all tabs. A stream frees its own this long after its first block. */
 const MAX_PAGE_STREAM_MS = 2_000;
+const SLOT_DURATION_MS = 500;
 
 export interface SubscriptionOptions {
   /** The first block. The default is the next one to become final once the iteration has started. */
@@ -45,6 +46,27 @@ export interface ReceiptFilter {
 export interface StreamOrigin {
   incarnation: number;
   block?: BlockSummary;
+}
+
+/**
+ * Returns the first height and slot of a subscription that begins now. That is the next block if `getStatus` takes less
+ * than half a slot. Otherwise it counts back, so that a node's failure hides no transaction that runs from now on.
+ */
+export async function findStart(
+  transport: Transport,
+  getStatus: () => Promise<{ final_height: number; final_slot: number }>,
+): Promise<{ fromHeight: number; fromSlot: number }> {
+  const [startTime, incarnation] = [performance.now(), transport.getIncarnation()];
+  const seenHeight = transport.getMinimumHeight();
+  const { final_height, final_slot } = await getStatus();
+  const elapsedSlots = (performance.now() - startTime) / SLOT_DURATION_MS;
+  // A transaction runs at most one slot after its block's time, and a slot has at most one block.
+  const slotCount = elapsedSlots < 0.5 ? 0 : Math.floor(elapsedSlots) + 2;
+  const minHeight = transport.getIncarnation() === incarnation ? seenHeight : 0;
+  return {
+    fromHeight: Math.max(final_height - slotCount, minHeight) + 1,
+    fromSlot: final_slot - slotCount + 1,
+  };
 }
 
 /**

@@ -243,11 +243,14 @@ describe("after a recovery", () => {
     expect(new Set(node.submissions).size).toBe(1);
   });
 
-  test("a stored transaction of an earlier incarnation does not stop the next call", async () => {
+  test("a stored transaction of an earlier incarnation stops the next call only until a node refuses it", async () => {
     const node = new ScriptedNode({ height: 7_300, protocolVersion: 5 });
     const { client, heal } = await connectPlayer([node]);
     expect(await getOutcome(client.sendAction(PLAYER, heal))).toMatchObject({ code: "unknown_outcome" });
     Object.assign(node, { height: 100, incarnation: 1, result: { status: "unknown" } });
+    // A node that answers `unknown` may not have searched its blocks.
+    expect(await getOutcome(client.sendAction(PLAYER, heal))).toMatchObject({ code: "transaction_pending" });
+    node.results.set(node.submissions[0], { status: "refused", ...createError("wrong_incarnation") });
     node.onSubmission = () => (node.result = EXECUTED);
     expect(await getOutcome(client.sendAction(PLAYER, heal))).toEqual(EXECUTED.receipt);
   });

@@ -21,15 +21,21 @@ class Answer:
     """The proxy answers in place of the node, which does not get the transaction."""
 
     status: Literal["refused", "unknown"]
-    code: str
+    code: str | None
     is_retryable: bool = False
     retry_after_ms: int | None = None
 
-    def create_result(self, transaction: bytes) -> dict[str, Any]:
+    def create_error(self) -> dict[str, Any]:
         details = {"retry_after_ms": self.retry_after_ms} if self.retry_after_ms else {}
         error = {"code": self.code, "message": "injected", "retryable": self.is_retryable}
-        transaction_id = SignedTransaction(transaction).id
-        return {"id": transaction_id, "status": self.status, "error": error | {"details": details}}
+        return error | {"details": details}
+
+    def create_result(self, transaction: bytes) -> dict[str, Any]:
+        result: dict[str, Any] = {"id": SignedTransaction(transaction).id, "status": self.status}
+        return result | {"error": self.create_error()} if self.code else result
+
+
+PRUNED = Answer("unknown", "history_unavailable")
 
 
 # What happens to a copy of a transaction. With any of these names, the client gets no answer:
@@ -56,6 +62,10 @@ class Proxy:
         self.edit_answer: (
             Callable[[str, dict[str, str], str], tuple[dict[str, str], str]] | None
         ) = None
+        # This many further sockets, streams or submissions reach a node without old blocks.
+        self.pruned_connection_count = 0
+        self.request_count = 0
+        self.authorizations: set[str | None] = set()
         self._session = session
         self.is_frozen = False
         self._transports: set[asyncio.BaseTransport] = set()
@@ -83,6 +93,8 @@ class Proxy:
     async def _handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
         assert request.transport
         self._transports.add(transport := request.transport)
+        self.request_count += 1
+        self.authorizations.add(request.headers.get("Authorization"))
         with suppress(ConnectionError, aiohttp.ClientError):
             await self._check_state()
             if request.path == "/v1/socket":
@@ -96,6 +108,11 @@ class Proxy:
             await asyncio.Future()
         if self.is_down:
             raise ConnectionError
+
+    def _select_pruned_node(self) -> bool:
+        is_pruned = self.pruned_connection_count > 0
+        self.pruned_connection_count -= is_pruned
+        return is_pruned
 
     async def _apply_fault(self, copy: bytes) -> dict[str, Any] | None:
         """Returns the proxy's own result, which is empty for none, or None to pass the copy on."""
@@ -118,8 +135,14 @@ class Proxy:
 
     async def _relay_request(self, request: web.BaseRequest) -> web.StreamResponse:
         body = await request.read()
+        if request.path == "/v1/stream" and self._select_pruned_node():
+            return web.json_response({"error": PRUNED.create_error()}, status=410)
         if request.path == "/v1/transactions":
             [copy] = json.loads(body)["transactions"]
+            if self._select_pruned_node():
+                return web.json_response(
+                    {"results": [PRUNED.create_result(base64.b64decode(copy))]}
+                )
             if result := await self._apply_fault(base64.b64decode(copy)):
                 return web.json_response({"results": [result]})
             if result is not None:
@@ -152,7 +175,7 @@ class Proxy:
 
     async def _relay_socket(self, request: web.BaseRequest) -> web.StreamResponse:
         paths: dict[int, str] = {}
-        client = web.WebSocketResponse(compress=False)
+        client, is_pruned = web.WebSocketResponse(compress=False), self._select_pruned_node()
 
         async def relay_input(node: aiohttp.ClientWebSocketResponse) -> None:
             async for frame in client:
@@ -163,7 +186,13 @@ class Proxy:
                     self.unsubscription_count += message["type"] == "unsubscribe"
                     if message["type"] == "request":
                         paths[message["request"]] = message["path"].partition("?")[0]
-                    await node.send_str(frame.data)
+                    if is_pruned and message["type"] == "subscribe":
+                        end = {"type": "unsubscribed", "subscription": message["subscription"]}
+                        await client.send_json(end | {"error": PRUNED.create_error()})
+                    else:
+                        await node.send_str(frame.data)
+                elif frame.type == aiohttp.WSMsgType.BINARY and is_pruned:
+                    await client.send_json({"type": "result"} | PRUNED.create_result(frame.data))
                 elif frame.type == aiohttp.WSMsgType.BINARY:
                     if result := await self._apply_fault(frame.data):
                         await client.send_json({"type": "result"} | result)

@@ -5,6 +5,7 @@ rightly waits for the expiry.
 """
 
 import asyncio
+import base64
 from pathlib import Path
 
 from .chain import INITIAL_BALANCE
@@ -110,3 +111,10 @@ async def test_outbox_has_one_client_at_a_time(case: Case, tmp_path: Path) -> No
     assert await first.run("list_pending") == []
     second = await case.start_client(outbox=str(tmp_path / "outbox"))
     assert (await second.expect_error("list_pending")).code == "storage_failed"
+
+
+async def test_password_of_a_url_is_sent_decoded(case: Case) -> None:
+    proxy = await case.start_proxy()
+    client = await case.start_client(urls=[proxy.url.replace("//", "//ann:p%40ss%3A%C3%A9@")])
+    await client.run("send", **case.create_request())
+    assert proxy.authorizations == {"Basic " + base64.b64encode("ann:p@ss:é".encode()).decode()}

@@ -12,6 +12,7 @@ import pytest
 from .chain import INITIAL_BALANCE, Chain, run_meterchain
 from .conftest import NATIVE_CLIENTS, Case
 from .driver import Driver, wait_until
+from .proxy import Answer, Proxy
 
 
 async def set_scores(case: Case, *scores: tuple[int, int]) -> list[dict[str, Any]]:
@@ -45,6 +46,46 @@ async def test_live_events_arrive_once_although_every_connection_loses_one(case:
     blocks = [await client.run("read_feed") for _ in range(5)]
     assert list_events(blocks) == list_expected_events(await sending)
     assert first.subscription_count + second.subscription_count > 1
+
+
+async def test_feed_that_begins_in_an_outage_has_the_blocks_since_then(case: Case) -> None:
+    proxy = await case.start_proxy()
+    client = await case.start_client(proxy)
+    await client.run("send", **case.create_request(case.create_score(1, 1)))
+    await client.run("subscribe_events", board=case.board)
+    proxy.go_down()
+    request_count = proxy.request_count
+    first_block = asyncio.create_task(client.run("read_feed"))
+    await wait_until(lambda: proxy.request_count > request_count)
+    receipts = await set_scores(case, (2, 2), (3, 3))
+    subscription_count, proxy.is_down = proxy.subscription_count, False
+    await wait_until(lambda: proxy.subscription_count > subscription_count)
+    await set_scores(case, (4, 4))
+    assert list_events([await first_block]) == list_expected_events(receipts[:1])
+
+
+async def test_feed_and_receipt_come_from_the_node_behind_a_proxy_that_has_them(case: Case) -> None:
+    [receipt] = await set_scores(case, (1, 1))
+    other_client = await case.start_client()
+    signed = await other_client.run("sign", **case.create_request())
+    await other_client.run("submit", transaction=signed)
+    for operation in ["read_feed", "submit"]:
+        proxy = await case.start_proxy()
+        proxy.pruned_connection_count = 3
+        client = await case.start_client(proxy)
+        if operation == "submit":
+            assert await client.run("submit", transaction=signed) == signed["id"]
+        else:
+            await client.run("subscribe_events", board=case.board, from_height=receipt["height"])
+            assert list_events([await client.run("read_feed")]) == list_expected_events([receipt])
+
+
+async def test_feed_ends_if_every_node_behind_a_proxy_has_pruned_its_block(case: Case) -> None:
+    proxy = await case.start_proxy()
+    proxy.pruned_connection_count = 1_000
+    client = await case.start_client(proxy)
+    await client.run("subscribe_events", board=case.board, from_height=1)
+    assert (await client.expect_error("read_feed")).code == "history_unavailable"
 
 
 async def test_new_client_resumes_after_a_saved_cursor(case: Case) -> None:
@@ -120,13 +161,49 @@ async def own_devnet(case: Case, tmp_path: Path) -> AsyncIterator[Path]:
         await run_meterchain("devnet", "down", "--dir", directory)
 
 
+async def recover_chain(case: Case, proxy: Proxy, backup_height: int) -> None:
+    """Resumes the devnet of `own_devnet` from its file `backup`."""
+    directory = case.chain.directory
+    proxy.go_down()
+    await run_meterchain("devnet", "down", "--dir", directory)
+    shutil.rmtree(directory / "nodes/p0/data")
+    config = f"--config={directory}/nodes/p0/config.toml"
+    await run_meterchain("blocks", "import", config, directory / "backup")
+    await run_meterchain("chain", "resume", config, "--height", backup_height)
+    await run_meterchain("devnet", "up", "--dir", directory, "--detach")
+    case.chain = Chain(directory, case.session)
+    proxy.node_url, proxy.is_down = case.chain.urls["p0"], False
+
+
+async def save_backup(chain: Chain) -> int:
+    arguments = ("--output", chain.directory / "backup", "--json")
+    return int(json.loads(await chain.run_command("blocks", "export", *arguments))["to_height"])
+
+
+async def test_node_that_has_not_searched_proves_nothing_after_a_recovery(
+    case: Case, own_devnet: Path
+) -> None:
+    proxy = await case.start_proxy("p0")
+    client = await case.start_client(proxy)
+    kept = await client.run("sign", **case.create_request())
+    await client.run("submit", transaction=kept)
+    assert await case.get_spent_coins() == 5
+    await recover_chain(case, proxy, await save_backup(case.chain))
+
+    client = await case.start_client(proxy)
+    assert await client.run("get_balance", account=case.player) == str(INITIAL_BALANCE - 5)
+    for answer in [Answer("unknown", None), Answer("unknown", "overloaded", is_retryable=True)]:
+        proxy.fault, copy_count = answer, len(proxy.copies)
+        call = asyncio.create_task(client.run("submit", transaction=kept))
+        await wait_until(lambda: call.done() or len(proxy.copies) >= copy_count + 2)  # noqa: B023
+        proxy.fault = None
+        assert await call == kept["id"]
+
+
 async def test_recovery_abandons_cursors_and_transactions_but_not_the_client(
     case: Case, own_devnet: Path
 ) -> None:
-    proxy, backup = await case.start_proxy("p0"), own_devnet / "backup"
-    export = json.loads(
-        await case.chain.run_command("blocks", "export", "--output", backup, "--json")
-    )
+    proxy, backup_height = await case.start_proxy("p0"), await save_backup(case.chain)
     client, watcher = [await case.start_client(proxy, response_timeout=1) for _ in range(2)]
     lost = await client.run("sign", **case.create_request())
     await client.run("submit", transaction=lost)
@@ -136,14 +213,7 @@ async def test_recovery_abandons_cursors_and_transactions_but_not_the_client(
     while (await watcher.run("read_feed"))["rows"] != [str(INITIAL_BALANCE - 5)]:
         pass
 
-    proxy.go_down()
-    await run_meterchain("devnet", "down", "--dir", own_devnet)
-    shutil.rmtree(own_devnet / "nodes/p0/data")
-    config = f"--config={own_devnet}/nodes/p0/config.toml"
-    await run_meterchain("blocks", "import", config, backup)
-    await run_meterchain("chain", "resume", config, "--height", export["to_height"])
-    await run_meterchain("devnet", "up", "--dir", own_devnet, "--detach")
-    proxy.node_url, proxy.is_down = Chain(own_devnet, case.session).urls["p0"], False
+    await recover_chain(case, proxy, backup_height)
 
     assert (await client.expect_error("read_feed")).code == "branch_abandoned"
     assert (await watcher.run("read_feed"))["rows"] == [str(INITIAL_BALANCE)]
