@@ -1,10 +1,11 @@
 //! What a gateway provides to the API in place of a chain, a history and a mempool.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use meterchain_models::FollowerReport;
+use meterchain_models::{FollowerReport, ReceiptDetail};
 use meterchain_storage::StoredTransaction;
 use meterchain_types::{
     EpochConfig, Hash, Lineage, SignedHeader, SignedTransaction, TransactionId,
@@ -41,6 +42,9 @@ pub struct GatewayServices {
 /// Every header, entry and state that it returns is verified, and the ABIs of the entries are in
 /// memory. An entry is never above the published head.
 pub trait Upstream: Send + Sync {
+    /// Fails while new transactions would wait behind unanswered ones.
+    fn check_submissions_allowed(&self) -> ApiResult<()>;
+
     /// Returns an answer for each of `transactions`. Later blocks have the entries of the pending ones.
     fn submit_transactions(
         &self,
@@ -48,9 +52,15 @@ pub trait Upstream: Send + Sync {
         min_heights: MinHeights,
     ) -> BoxFuture<'static, Vec<Admission>>;
 
-    /// Returns the outcome of each of `ids`. Later blocks have the entries of the undecided ones, for
-    /// as long as a client watches them.
-    fn look_up_transactions(&self, ids: Vec<TransactionId>) -> BoxFuture<'_, Vec<Lookup>>;
+    /// Returns the outcome of each of `ids`, not all of which are deferred. Later blocks have the entries
+    /// of the undecided ones, for as long as a client watches them. Below [`ReceiptDetail::Full`], only the
+    /// id and the receipt of an entry are verified.
+    fn look_up_transactions(
+        &self,
+        client: IpAddr,
+        ids: Vec<TransactionId>,
+        detail: ReceiptDetail,
+    ) -> BoxFuture<'_, ApiResult<Vec<Lookup>>>;
 
     /// Makes later blocks have the entries of `selector`, until it is removed as often as it was added.
     fn add_selector(&self, selector: &Selector);
@@ -70,6 +80,7 @@ pub trait Upstream: Send + Sync {
     /// Returns the first height that `search` has not skipped, and its block if it was searched.
     fn find_block(
         &self,
+        client: IpAddr,
         search: BlockSearch,
     ) -> BoxFuture<'_, ApiResult<(u64, Option<ProvenBlock>)>>;
 
@@ -85,7 +96,7 @@ pub trait Upstream: Send + Sync {
         request: ForwardedRequest,
     ) -> BoxFuture<'_, ApiResult<ForwardedResponse>>;
 
-    /// Returns the oldest height that the follower stores.
+    /// Returns the oldest height that any follower stores.
     fn get_first_height(&self) -> u64;
 
     /// Returns the number of transactions that were submitted here and are not final yet.
@@ -108,6 +119,8 @@ pub enum Lookup {
     Expired,
     /// The outcome is unknown.
     Failed(ApiError),
+    /// It needs another lookup, because this one has reached its limit of work.
+    Deferred,
 }
 
 /// The chain as of one final block, on a gateway.

@@ -10,9 +10,10 @@ use meterchain_types::{Block, SignedHeader};
 use tokio::time::timeout;
 
 use crate::error::{LinkError, Violation};
-use crate::shared::{CALL_TIMEOUT, Session, Shared};
+use crate::recovery::ProvenOperator;
+use crate::shared::{CALL_TIMEOUT, LONG_CALL_TIMEOUT, Session, Shared};
 use crate::state::ProvenState;
-use crate::state_reads::create_request;
+use crate::state_reads::{MAX_BATCH_SIZE, create_request};
 use crate::submissions::resubmit_transactions;
 
 /// A correct follower is never this far ahead of the state that it has announced.
@@ -25,8 +26,8 @@ pub struct BlockQueue {
     pub last_header: Option<Arc<SignedHeader>>,
     /// The consecutive blocks up to that one which are above the API's head.
     unapplied: Vec<ProvenBlock>,
-    /// The oldest block of the active follower.
-    pub first_height: u64,
+    /// The operator's keys at the API's head.
+    pub operator: Option<ProvenOperator>,
 }
 
 impl BlockQueue {
@@ -50,6 +51,8 @@ impl Publisher<'_> {
     ) -> Result<(), LinkError> {
         let (shared, header) = (self.shared, proven.block.header.clone());
         shared.verifier.verify_block(&proven)?;
+        let verification = shared.bodies.verify_body(self.session, &proven, true);
+        (timeout(LONG_CALL_TIMEOUT, verification).await).map_err(LinkError::closed)??;
         let head = shared.head.borrow().clone().filter(|_| !is_applied);
         if let Some(head) = &head {
             self.load_code(head, &proven.block).await?;
@@ -86,6 +89,7 @@ impl Publisher<'_> {
             .metrics
             .entries
             .inc_by(proven.block.entries.len() as u64);
+        shared.block_height.send_replace(header.height);
         queue.last_header = Some(header);
         queue.unapplied.push(proven);
         Ok(())
@@ -116,6 +120,10 @@ impl Publisher<'_> {
         let contracts = (contracts.verify(&header.state_root))
             .filter(|state| state.read_entries(&create_contracts_read()).is_ok())
             .ok_or(Violation::WrongState(header.height))?;
+        let operator = match ProvenOperator::read_keys(&header, &contracts) {
+            Some(operator) => operator,
+            None => ProvenOperator::fetch_keys(&header, self.session).await?,
+        };
         let state = ProvenState::new(Arc::downgrade(shared), header.clone(), Some(contracts));
         for proven in &blocks {
             self.load_code(&state, &proven.block).await?;
@@ -126,6 +134,7 @@ impl Publisher<'_> {
             return Ok(());
         }
         queue.unapplied.drain(..blocks.len());
+        queue.operator = Some(operator);
         let head = RemoteHead {
             header: header.clone(),
             epoch,
@@ -138,8 +147,7 @@ impl Publisher<'_> {
         self.api.release_blocks();
         let mut interests = shared.interests.lock();
         interests.remove_unused_ids(header.slot, |id| self.api.is_watched(id));
-        (shared.metrics.pending_transactions)
-            .set(interests.list_pending_transactions().count() as i64);
+        (shared.metrics.pending_transactions).set(interests.count_pending_ids() as i64);
         Ok(())
     }
 
@@ -147,7 +155,6 @@ impl Publisher<'_> {
         if !self.shared.is_active(self.session) {
             return;
         }
-        self.shared.blocks.lock().first_height = status.first_height;
         // A follower that stops applying blocks is replaced, or else the head becomes stale.
         if self.shared.head.borrow().is_some() && status.phase.has_caught_up() {
             self.api.publish_sync_report(self.create_report(status));
@@ -167,14 +174,11 @@ impl Publisher<'_> {
 
     /// Fetches the modules whose ABIs decode `block`, because an I/O thread cannot wait for them.
     async fn load_code(&self, state: &ProvenState, block: &Block) -> Result<(), LinkError> {
-        let reads = state.list_missing_code(self.shared, block);
-        if reads.is_empty() {
-            return Ok(());
+        for reads in (state.list_missing_code(self.shared, block)).chunks(MAX_BATCH_SIZE) {
+            let call = self.session.call(create_request(&state.header, reads));
+            let reply = (timeout(CALL_TIMEOUT, call).await).map_err(LinkError::closed)??;
+            state.store_code(self.shared, reply, reads)?;
         }
-        let call = self.session.call(create_request(&state.header, &reads));
-        let reply = timeout(CALL_TIMEOUT, call)
-            .await
-            .map_err(LinkError::closed)??;
-        state.store_code(self.shared, reply, &reads)
+        Ok(())
     }
 }

@@ -20,12 +20,16 @@ pub enum Violation {
     Conflict(u64),
     #[error("block {0} is not the child of the preceding block")]
     BrokenLink(u64),
-    #[error("the entries of block {0} do not match its receipts_hash")]
+    #[error("the entries of block {0} do not match its receipts_hash or transactions_hash")]
     WrongEntries(u64),
     #[error("a proof does not match the state_root of block {0}")]
     WrongState(u64),
     #[error("its recovery is invalid: {0}")]
     Lineage(#[from] InvalidLineage),
+    #[error(
+        "its recovery abandons block {0}, whose operator keys have not signed it; if the recovery is genuine, restart this gateway"
+    )]
+    ReplacedKeys(u64),
     #[error("unexpected message: {0}")]
     Protocol(&'static str),
 }

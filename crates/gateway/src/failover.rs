@@ -11,7 +11,7 @@ pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
 const LAG_TIMEOUT: Duration = Duration::from_millis(600);
 /// An active follower is this many blocks behind in applying them before it counts as lagging.
 const MAX_UNAPPLIED_BLOCK_COUNT: u64 = 6;
-/// A successor takes over all interests, and keeps its open session for this long whatever it does.
+/// A successor takes over all interests, and stays active for this long while it is usable.
 /// The time doubles with each failover that follows another, because that one has not helped.
 const MIN_TENURE: Duration = Duration::from_secs(2);
 const MAX_TENURE: Duration = Duration::from_secs(32);
@@ -83,7 +83,7 @@ impl Failover {
                 .then(|| lead.unwrap_or((candidate.height, now)));
         }
         let active = self.active.filter(|_| position.arrivals.is_some());
-        if active.is_some()
+        if active.is_some_and(|index| candidates[index].is_usable)
             && (self.last_failover).is_some_and(|(time, tenure)| now - time < tenure)
         {
             return None;
@@ -276,6 +276,16 @@ mod tests {
         assert_eq!(failover_count, 5);
         fixture.position.arrivals = None;
         assert!(fixture.advance_time(0).is_some());
+    }
+
+    #[test]
+    fn unusable_follower_is_replaced_at_once_after_any_number_of_failovers() {
+        let mut fixture = Fixture::new();
+        for index in [0, 1].repeat(4) {
+            fixture.candidates[index].is_usable = false;
+            assert_eq!(fixture.advance_time(50), Some(1 - index));
+            fixture.candidates[index].is_usable = true;
+        }
     }
 
     #[test]

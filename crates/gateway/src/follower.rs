@@ -17,14 +17,15 @@ use tracing::{info, warn};
 use crate::blocks::Publisher;
 use crate::error::{LinkError, Violation};
 use crate::failover::SILENCE_TIMEOUT;
-use crate::link::Link;
+use crate::link::{Input, Link};
+use crate::recovery::check_lineage;
 use crate::shared::{Follower, FollowerView, LONG_CALL_TIMEOUT, Session, Shared};
 use crate::verifier::is_provable;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 /// A follower that has sent invalid data is not contacted for this long.
 const BAN_DURATION: Duration = Duration::from_secs(60);
-/// Many seconds of messages, so that the socket is read while their handling lags.
+/// The link also bounds their bytes.
 const INPUT_QUEUE_LENGTH: usize = 4_096;
 
 /// Returns only a verified lineage with a later recovery than the gateway's.
@@ -99,6 +100,7 @@ async fn run_session(
         _ = end_receiver.changed() => LinkError::closed("the session has ended"),
         end = feed_connection.carry_messages(Some(input), is_reachable) => get_error(end),
         end = query_connection.carry_messages(None, is_reachable) => get_error(end),
+        end = session.feed.send_pings() => get_error(end),
         end = handle_messages(publisher, follower, messages) => match end {
             Ok(lineage) => return Ok(lineage),
             Err(error) => error,
@@ -112,12 +114,21 @@ async fn run_session(
 async fn handle_messages(
     publisher: Publisher<'_>,
     follower: &Follower,
-    mut messages: mpsc::Receiver<FollowerMessage>,
+    mut messages: mpsc::Receiver<Input>,
 ) -> Result<Arc<SignedLineage>, LinkError> {
     let mut last_status = None;
-    while let Some(message) = messages.recv().await {
+    while let Some(Input {
+        message,
+        arrival_time,
+        permit: _permit,
+    }) = messages.recv().await
+    {
         match (message, &last_status) {
-            (FollowerMessage::Status(status), _) => {
+            (FollowerMessage::Status(mut status), _) => {
+                // Otherwise the delay of this link would pass for a step of the producers' clocks.
+                let delay = publisher.session.feed.get_round_trip() + arrival_time.elapsed();
+                status.max_delay_ms = (status.max_delay_ms)
+                    .map(|delay_ms| delay_ms.saturating_add(delay.as_millis() as u64));
                 if let Some(lineage) = accept_status(&publisher, follower, &status).await? {
                     return Ok(lineage);
                 }
@@ -143,7 +154,7 @@ async fn handle_messages(
                 },
                 Some(status),
             ) => {
-                let age = Duration::from_millis(age_ms);
+                let age = Duration::from_millis(age_ms) + arrival_time.elapsed();
                 publisher
                     .accept_state(height, age, contracts, status)
                     .await?;
@@ -240,9 +251,7 @@ async fn learn_ancestry(
     if let Some(signed) =
         lineage.filter(|signed| signed.lineage().get_current().number > known_incarnation)
     {
-        signed
-            .verify(&shared.resources.anchor)
-            .map_err(Violation::Lineage)?;
+        check_lineage(shared, &shared.followers[session.follower_index], &signed).await?;
         return Ok(Some(signed));
     }
     if incarnation > known_incarnation {

@@ -22,8 +22,8 @@ pub struct Interests {
 
 #[derive(Default)]
 struct WatchedId {
-    /// The transaction, once a follower has admitted it.
-    admitted: Option<SignedTransaction>,
+    /// The copies that a follower has admitted: at most a first one and a spare.
+    admitted: Vec<SignedTransaction>,
     /// The submissions that have no answer yet.
     call_count: usize,
 }
@@ -74,26 +74,42 @@ impl Interests {
         if let Some(watched) = watched.filter(|watched| watched.call_count > 0) {
             watched.call_count -= 1;
             match admission {
-                Some(Admission::Pending) => watched.admitted = Some(transaction),
-                Some(Admission::Unknown) => watched.admitted = None,
-                Some(Admission::Refused(_)) | None => {}
+                Some(Admission::Stored(copies)) if copies.is_empty() => {
+                    watched.admitted = vec![transaction];
+                }
+                Some(Admission::Stored(copies)) => watched.admitted.clone_from(copies),
+                // This copy can be invalid, so it must not replace the first.
+                Some(Admission::Pending) if !watched.admitted.contains(&transaction) => {
+                    watched.admitted.truncate(1);
+                    watched.admitted.push(transaction);
+                }
+                Some(Admission::Unknown) => watched.admitted.clear(),
+                Some(Admission::Pending | Admission::Refused(_)) | None => {}
             }
         }
     }
 
-    /// Stops counting and resubmitting the transaction `id`. Its watchers keep their interest.
-    pub fn forget_admission(&mut self, id: &TransactionId) {
-        if let Some(watched) = self.ids.get_mut(id) {
-            watched.admitted = None;
+    /// Stops resubmitting this copy of `transaction`. The watchers of its id keep their interest.
+    pub fn forget_admission(&mut self, transaction: &SignedTransaction) {
+        if let Some(watched) = self.ids.get_mut(&transaction.id()) {
+            watched.admitted.retain(|copy| copy != transaction);
         }
     }
 
     pub fn list_pending_transactions(&self) -> impl Iterator<Item = &SignedTransaction> {
-        (self.ids.values()).filter_map(|watched| watched.admitted.as_ref())
+        (self.ids.values()).flat_map(|watched| &watched.admitted)
+    }
+
+    pub fn count_pending_ids(&self) -> usize {
+        (self
+            .ids
+            .values()
+            .filter(|watched| !watched.admitted.is_empty()))
+        .count()
     }
 
     pub fn is_pending(&self, id: &TransactionId) -> bool {
-        (self.ids.get(id)).is_some_and(|watched| watched.admitted.is_some())
+        (self.ids.get(id)).is_some_and(|watched| !watched.admitted.is_empty())
     }
 
     /// The follower has forgotten `id` with its entry.
@@ -104,7 +120,7 @@ impl Interests {
     /// Forgets the ids that have expired before `slot`, and those that are neither pending nor watched.
     pub fn remove_unused_ids(&mut self, slot: u64, is_watched: impl Fn(&TransactionId) -> bool) {
         let unused = self.ids.extract_if(|id, watched| {
-            let is_pending = watched.admitted.is_some() || watched.call_count > 0;
+            let is_pending = !watched.admitted.is_empty() || watched.call_count > 0;
             id.expiry_slot() < slot || !(is_pending || is_watched(id))
         });
         let ids = Vec::from_iter(unused.map(|(id, _)| id));

@@ -6,18 +6,23 @@
 //! |---|---|
 //! | `supervisor`, `failover` | Which follower is active |
 //! | `follower`, `blocks` | One follower's messages, and the blocks that the API gets |
-//! | `upstream`, `submissions`, `state`, `state_reads` | The API's requests |
+//! | `upstream`, `submissions`, `lookups`, `state`, `state_reads`, `permits` | The API's requests |
 //! | `interests` | What the active follower must send, and its successor too |
-//! | `verifier`, `link` | Certificates; one connection |
+//! | `verifier`, `bodies`, `recovery` | Certificates, transactions of protocol version 5, and lineages |
+//! | `link` | One connection |
 
 mod blocks;
+mod bodies;
 mod config;
 mod error;
 mod failover;
 mod follower;
 mod interests;
 mod link;
+mod lookups;
 mod metrics;
+mod permits;
+mod recovery;
 mod shared;
 mod state;
 mod state_reads;

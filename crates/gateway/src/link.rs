@@ -7,15 +7,15 @@ use std::time::Duration;
 
 use ahash::HashMap;
 use futures::{SinkExt, StreamExt};
-use meterchain_api::ApiError;
 use meterchain_api::link::{
-    FollowerMessage, GatewayMessage, LINK_PATH, RemoteError, Reply, Request, create_socket_config,
+    ByteBudget, FollowerMessage, GatewayMessage, LINK_PATH, LINK_QUERY, RemoteError, Reply,
+    Request, create_socket_config,
 };
 use meterchain_platform::injected_faults::RegionLink;
-use meterchain_types::{decode, encode};
+use meterchain_types::encode;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
@@ -26,6 +26,16 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A silent link is replaced after this long. Another follower takes over much earlier.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const PARTITION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const PING_INTERVAL: Duration = Duration::from_millis(250);
+/// Many seconds of messages, so that the socket is read while their handling lags.
+const MAX_INPUT_BYTES: u32 = 64 << 20;
+
+/// A message that waits to be handled.
+pub struct Input {
+    pub message: FollowerMessage,
+    pub arrival_time: Instant,
+    pub permit: OwnedSemaphorePermit,
+}
 
 type Calls = HashMap<u64, oneshot::Sender<Result<Reply, RemoteError>>>;
 
@@ -36,6 +46,8 @@ pub struct Link {
     calls: Mutex<Option<Calls>>,
     next_number: AtomicU64,
     pub arrivals: Mutex<Arrivals>,
+    /// The last ping's round trip, and the start of the unanswered one.
+    pings: Mutex<(Duration, Option<Instant>)>,
 }
 
 /// What has come out of the socket, however far its handling lags. None of it is verified yet.
@@ -64,7 +76,7 @@ impl Link {
                 .map_err(LinkError::closed)?;
             stream.set_nodelay(true).map_err(LinkError::closed)?;
             let peer = stream.peer_addr().map_err(LinkError::closed)?;
-            let url = format!("ws://{address}{LINK_PATH}");
+            let url = format!("ws://{address}{LINK_PATH}?{LINK_QUERY}");
             let handshake = client_async_with_config(url, stream, Some(create_socket_config()));
             let (socket, _) = handshake.await.map_err(|error| {
                 LinkError::Closed(format!(
@@ -81,6 +93,7 @@ impl Link {
             calls: Mutex::new(Some(Calls::default())),
             next_number: AtomicU64::new(0),
             arrivals: Mutex::default(),
+            pings: Mutex::default(),
         });
         let connection = Connection {
             link: link.clone(),
@@ -106,8 +119,25 @@ impl Link {
         self.send_message(&GatewayMessage::Call(number, request));
         async {
             let reply = (receiver.await).map_err(|_| LinkError::closed("the link has closed"))?;
-            Ok(reply.map_err(ApiError::from)?)
+            Ok(reply.map_err(|error| error.to_failure())?)
         }
+    }
+
+    /// Keeps [`Self::get_round_trip`] current, until the connection ends.
+    pub async fn send_pings(&self) -> Result<Infallible, LinkError> {
+        loop {
+            let start_time = *self.pings.lock().1.insert(Instant::now());
+            self.call(Request::GetNextHeight).await?;
+            *self.pings.lock() = (start_time.elapsed(), None);
+            sleep(PING_INTERVAL).await;
+        }
+    }
+
+    /// Returns the longest time that a message can have spent on the link. A ping's reply waits in the
+    /// same queues.
+    pub fn get_round_trip(&self) -> Duration {
+        let (round_trip, start_time) = *self.pings.lock();
+        round_trip.max(start_time.map_or(Duration::ZERO, |time| time.elapsed()))
     }
 }
 
@@ -127,7 +157,7 @@ impl Connection {
     /// while `is_reachable` is false.
     pub async fn carry_messages(
         mut self,
-        input: Option<mpsc::Sender<FollowerMessage>>,
+        input: Option<mpsc::Sender<Input>>,
         is_reachable: impl Fn() -> bool,
     ) -> Result<Infallible, LinkError> {
         let ((mut sink, mut stream), link) = ((&mut self.socket).split(), &self.link);
@@ -137,6 +167,7 @@ impl Connection {
             }
         };
         let read = async {
+            let budget = ByteBudget::new(MAX_INPUT_BYTES);
             loop {
                 let receive = async {
                     let message = stream.next().await;
@@ -148,8 +179,9 @@ impl Connection {
                 let Some(Ok(Message::Binary(bytes))) = message else {
                     return Err(LinkError::closed("it has closed the connection"));
                 };
+                let arrival_time = Instant::now();
                 let message =
-                    decode(&bytes).map_err(|_| Violation::Protocol("it does not decode"))?;
+                    FollowerMessage::decode_checked(&bytes).map_err(Violation::Protocol)?;
                 link.arrivals.lock().record_message(&message);
                 match message {
                     FollowerMessage::Reply(number, reply) => {
@@ -159,6 +191,12 @@ impl Connection {
                     }
                     message => {
                         if let Some(input) = &input {
+                            let permit = budget.reserve_bytes(bytes.len()).await;
+                            let message = Input {
+                                message,
+                                arrival_time,
+                                permit,
+                            };
                             input.send(message).await.map_err(LinkError::closed)?;
                         }
                     }

@@ -3,21 +3,24 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 pub use meterchain_api::link::CALL_TIMEOUT;
 use meterchain_api::link::{FollowerStatus, Reply, Request};
 use meterchain_api::{ApiError, ApiResult};
 use meterchain_types::SignedHeader;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::timeout;
 
 use crate::blocks::BlockQueue;
+use crate::bodies::BodyVerifier;
 use crate::error::LinkError;
 use crate::follower::find_obstacle;
 use crate::interests::Interests;
 use crate::link::Link;
 use crate::metrics::Metrics;
+use crate::permits::Permits;
 use crate::state::{CodeCache, ProvenState};
 use crate::state_reads::ReadQueue;
 use crate::submissions::SubmissionQueue;
@@ -31,12 +34,17 @@ pub struct Shared {
     pub resources: GatewayResources,
     pub runtime: Handle,
     pub verifier: Verifier,
+    pub bodies: BodyVerifier,
+    /// Is read while a recovery is checked that could abandon the gateway's first block.
+    pub lineage_checks: RwLock<()>,
     /// In the order of preference.
     pub followers: Vec<Follower>,
     /// The session that sends the blocks and takes the requests. It changes under the locks of
     /// `blocks` and `interests`.
     pub active: watch::Sender<Option<Arc<Session>>>,
     pub blocks: Mutex<BlockQueue>,
+    /// The height of the last of `blocks`.
+    pub block_height: watch::Sender<u64>,
     pub interests: Mutex<Interests>,
     /// The state that the API has, once it has one.
     pub head: watch::Sender<Option<Arc<ProvenState>>>,
@@ -47,28 +55,6 @@ pub struct Shared {
     /// Tells the supervisor that a follower has come or gone.
     pub follower_signal: Notify,
     pub metrics: Metrics,
-}
-
-/// Bounds the concurrent requests of each slow kind. Together they stay below the number at which a
-/// follower stops reading a link, so none of them delays a submission or a read of the state.
-pub struct Permits {
-    /// Of feeds that catch up.
-    pub searches: Semaphore,
-    pub lookups: Semaphore,
-    /// Of transactions that are past their expiry, whose blocks can be anywhere in the history.
-    pub old_lookups: Semaphore,
-    pub forwarded_requests: Semaphore,
-}
-
-impl Default for Permits {
-    fn default() -> Self {
-        Self {
-            searches: Semaphore::new(64),
-            lookups: Semaphore::new(1_024),
-            old_lookups: Semaphore::new(64),
-            forwarded_requests: Semaphore::new(1_024),
-        }
-    }
 }
 
 pub struct Follower {
@@ -118,6 +104,20 @@ impl Session {
         self.end.borrow().is_none()
     }
 
+    /// Returns the output of `request` to a standby, if that arrives within `duration`.
+    pub async fn try_request<T>(
+        &self,
+        duration: Duration,
+        request: impl Future<Output = Result<T, LinkError>>,
+    ) -> Option<T> {
+        match timeout(duration, request).await.ok()? {
+            Ok(value) => return Some(value),
+            Err(LinkError::Refused(_)) => {}
+            Err(error) => self.close(error),
+        }
+        None
+    }
+
     pub fn call(&self, request: Request) -> impl Future<Output = Result<Reply, LinkError>> + use<> {
         match request {
             Request::Submit(..) | Request::LookUp(_) | Request::GetNextHeight => &self.feed,
@@ -127,7 +127,23 @@ impl Session {
     }
 }
 
+pub fn lacks_history(error: &ApiError) -> bool {
+    matches!(
+        &*error.body.code,
+        "history_unavailable" | "archive_unavailable"
+    )
+}
+
 impl Shared {
+    /// Returns the sessions of the usable followers other than the active one.
+    pub fn list_standbys(&self) -> Vec<Arc<Session>> {
+        let sessions = self.followers.iter().filter_map(|follower| {
+            let view = follower.view.lock();
+            (view.session.clone()).filter(|_| find_obstacle(self, &view).is_none())
+        });
+        Vec::from_iter(sessions.filter(|session| !self.is_active(session)))
+    }
+
     pub fn is_active(&self, session: &Arc<Session>) -> bool {
         (self.active.borrow().as_ref()).is_some_and(|active| Arc::ptr_eq(active, session))
     }
@@ -149,16 +165,41 @@ impl Shared {
         duration: Duration,
         check_reply: impl Fn(Reply) -> Result<T, LinkError>,
     ) -> ApiResult<T> {
-        let call = self.call_followers(request, duration, check_reply);
+        let attempt = |session: Arc<Session>| {
+            session
+                .call(request.clone())
+                .map(|reply| reply.and_then(&check_reply))
+        };
+        let call = self.use_active_follower(duration, attempt);
         call.await.map(|(value, _)| value)
     }
 
-    /// Like [`Self::call_follower`], and also returns how many sessions have been sent `request`.
-    pub async fn call_followers<T>(
+    /// Like [`Self::use_active_follower`], but tries the standbys while the result `is_missing`, since
+    /// followers can have different parts of the history.
+    pub async fn search_followers<T, F: Future<Output = Result<T, LinkError>>>(
         &self,
-        request: Request,
+        attempt: impl Fn(Arc<Session>) -> F,
+        is_missing: impl Fn(&T) -> bool,
+    ) -> ApiResult<T> {
+        let result = self.use_active_follower(LONG_CALL_TIMEOUT, &attempt).await;
+        let result = result.map(|(value, _)| value);
+        if result.as_ref().map_or_else(lacks_history, &is_missing) {
+            for session in self.list_standbys() {
+                let value = session.try_request(CALL_TIMEOUT, attempt(session.clone()));
+                if let Some(value) = value.await.filter(|value| !is_missing(value)) {
+                    return Ok(value);
+                }
+            }
+        }
+        result
+    }
+
+    /// Makes `attempt` with the active follower, and with each successor until one succeeds or is refused.
+    /// Any other failure closes that session. Also returns the number of attempts.
+    pub async fn use_active_follower<T, F: Future<Output = Result<T, LinkError>>>(
+        &self,
         duration: Duration,
-        check_reply: impl Fn(Reply) -> Result<T, LinkError>,
+        attempt: impl Fn(Arc<Session>) -> F,
     ) -> ApiResult<(T, usize)> {
         let call = async {
             let (mut active, mut attempt_count) = (self.active.subscribe(), 0);
@@ -171,7 +212,7 @@ impl Shared {
                     continue;
                 };
                 attempt_count += 1;
-                match session.call(request.clone()).await.and_then(&check_reply) {
+                match attempt(session.clone()).await {
                     Ok(value) => return Ok((value, attempt_count)),
                     Err(LinkError::Refused(error)) => return Err(error),
                     Err(error) => session.close(error),

@@ -6,12 +6,12 @@ use std::sync::{Arc, OnceLock, Weak};
 use ahash::HashMap;
 use bytes::Bytes;
 use lru::LruCache;
-use meterchain_api::link::Reply;
+use meterchain_api::link::{MAX_SCAN_BYTES, Reply};
 use meterchain_api::{ApiError, RemoteState};
 use meterchain_chain::records::read_contract;
 use meterchain_state::{PartialState, Proof, ScanOrder, StateRead, StateReader};
 use meterchain_types::state_key::{self, CODE_PREFIX, CONTRACT_PREFIX};
-use meterchain_types::{Block, ErrorCode, LocalFault, Name, SignedHeader};
+use meterchain_types::{Block, BlockEntry, ErrorCode, LocalFault, Name, SignedHeader, Ticket};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
@@ -91,7 +91,8 @@ impl ProvenState {
         })
     }
 
-    /// Concurrent and later calls with the same `read` share one request.
+    /// Concurrent and later calls with the same `read` share one request. A scan can end at
+    /// [`MAX_SCAN_BYTES`].
     fn read_entries(&self, read: StateRead) -> Result<Entries, LocalFault> {
         let (StateRead::Key(start) | StateRead::Range { prefix: start, .. }) = &read;
         if let Some(contracts) =
@@ -112,7 +113,8 @@ impl ProvenState {
             results.entry(read.clone()).or_default().clone()
         };
         let result = cell.get_or_init(|| {
-            let result = (self.block_on_read(&read)).and_then(|state| state.read_entries(&read));
+            let result = (self.block_on_read(&read))
+                .and_then(|state| state.read_page(&read, MAX_SCAN_BYTES));
             let count_bytes = |entries: &Entries| -> usize {
                 entries
                     .iter()
@@ -137,10 +139,12 @@ impl ProvenState {
                 &record.get_active_version(block.header.slot)?.code_hash,
             ))
         };
-        (list_contracts(block).into_iter().filter_map(find_key))
-            .filter(|key| shared.code.get_code(key).is_none())
-            .map(|key| StateRead::Key(key.into()))
-            .collect()
+        (list_contracts(&block.entries)
+            .into_iter()
+            .filter_map(find_key))
+        .filter(|key| shared.code.get_code(key).is_none())
+        .map(|key| StateRead::Key(key.into()))
+        .collect()
     }
 
     /// Keeps the modules in the `reply` to `reads`.
@@ -164,13 +168,15 @@ impl ProvenState {
     }
 }
 
-/// Returns the contracts that the entries of `block` name.
-fn list_contracts(block: &Block) -> BTreeSet<Name> {
+/// Returns the contracts that `entries` name.
+fn list_contracts(entries: &[BlockEntry]) -> BTreeSet<Name> {
     let mut contracts = BTreeSet::new();
-    for entry in block.entries.iter() {
+    for entry in entries {
         let receipt = &entry.receipt;
         contracts.extend(entry.transaction.iter_calls().map(|call| call.contract));
         contracts.extend(receipt.events.iter().map(|event| event.contract));
+        let tickets = receipt.events.iter().filter_map(Ticket::from_event);
+        contracts.extend(tickets.map(|ticket| ticket.contract));
         contracts.extend(receipt.calls.iter().map(|receipt| receipt.call.contract));
         let call_errors = receipt.iter_failed_calls().map(|call| call.error_code);
         for error_code in call_errors.chain(receipt.error_code) {
@@ -206,12 +212,63 @@ impl StateReader for ProvenState {
         cursor: Option<&[u8]>,
         limit: usize,
     ) -> Result<Entries, LocalFault> {
-        self.read_entries(StateRead::from_scan(order, prefix, cursor, limit))
+        let mut entries = Entries::new();
+        loop {
+            let cursor = entries.last().map_or(cursor, |(key, _)| Some(&key[..]));
+            let read = StateRead::from_scan(order, prefix, cursor, limit - entries.len());
+            let page = self.read_entries(read)?;
+            let byte_count: usize = page
+                .iter()
+                .rev()
+                .skip(1)
+                .map(|(_, value)| value.len())
+                .sum();
+            entries.extend(page);
+            if byte_count <= MAX_SCAN_BYTES || entries.len() == limit {
+                return Ok(entries);
+            }
+        }
     }
 }
 
 impl RemoteState for ProvenState {
     fn prove_key(&self, key: &[u8]) -> Result<Proof, LocalFault> {
         (self.block_on_read(&StateRead::Key(key.to_vec()))?).prove_key(key)
+    }
+
+    fn read_page(&self, read: StateRead) -> Result<Entries, LocalFault> {
+        self.read_entries(read)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meterchain_types::{Hash, Receipt, SignedTransaction, TransactionId};
+
+    use super::*;
+
+    #[test]
+    fn contract_of_a_ticket_that_a_nested_call_commits_is_listed() {
+        let create_ticket = |contract: &str| Ticket {
+            id: TransactionId([0; 32]),
+            sender: Name::OPERATOR,
+            contract: contract.parse().unwrap(),
+            action: "settle".parse().unwrap(),
+            args: Vec::new(),
+            max_fuel: 1,
+        };
+        let (caller, callee) = (create_ticket("caller"), create_ticket("callee"));
+        let receipt = Receipt {
+            events: vec![callee.to_event()],
+            ..Receipt::default()
+        };
+        let entry = BlockEntry {
+            transaction: SignedTransaction::new(
+                caller.create_settlement(0, Hash::ZERO),
+                Vec::new(),
+            ),
+            receipt: receipt.into(),
+        };
+        assert!(list_contracts(&[entry]).contains(&callee.contract));
     }
 }

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meterchain_api::link::{Reply, Request};
+use meterchain_api::link::{MAX_SCAN_BYTES, Reply, Request};
 use meterchain_api::{ApiError, ApiResult};
 use meterchain_state::{MultiProof, PartialState, StateRead};
 use meterchain_types::SignedHeader;
@@ -19,7 +19,7 @@ use crate::shared::{CALL_TIMEOUT, Shared};
 /// Under load, batches start this far apart.
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 /// A follower proves a batch on one thread, and each read can wait for its disk.
-const MAX_BATCH_SIZE: usize = 32;
+pub const MAX_BATCH_SIZE: usize = 32;
 
 /// `None` if the follower no longer has the state.
 pub type ReadResult = ApiResult<Option<Arc<PartialState>>>;
@@ -32,7 +32,8 @@ struct Batch {
 
 #[derive(Default)]
 pub struct ReadQueue {
-    batches: Mutex<BTreeMap<u64, Vec<Batch>>>,
+    /// By height, and by whether they are scans, whose large replies must not delay other reads.
+    batches: Mutex<BTreeMap<(u64, bool), Vec<Batch>>>,
     signal: Notify,
 }
 
@@ -46,7 +47,8 @@ impl ReadQueue {
             if queue.is_empty() {
                 self.signal.notify_one();
             }
-            let batches = queue.entry(header.height).or_default();
+            let is_scan = matches!(read, Some(StateRead::Range { .. }));
+            let batches = queue.entry((header.height, is_scan)).or_default();
             let open_batch = batches.pop_if(|batch| batch.reads.len() < MAX_BATCH_SIZE);
             let mut batch = open_batch.unwrap_or_else(|| Batch {
                 header: header.clone(),
@@ -102,7 +104,11 @@ pub fn verify_reply(
     };
     let verify = |proof: MultiProof| {
         (proof.verify(&header.state_root))
-            .filter(|state| reads.iter().all(|read| state.read_entries(read).is_ok()))
+            .filter(|state| {
+                reads
+                    .iter()
+                    .all(|read| state.read_page(read, MAX_SCAN_BYTES).is_ok())
+            })
             .ok_or(Violation::WrongState(header.height))
     };
     Ok(proof.map(verify).transpose()?)

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use meterchain_api::ApiError;
+use futures::{FutureExt, StreamExt};
 use meterchain_api::link::{Admission, MinHeights, Reply, Request};
+use meterchain_api::{ApiError, ApiResult};
 use meterchain_types::SignedTransaction;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -23,7 +23,6 @@ use crate::shared::{CALL_TIMEOUT, LONG_CALL_TIMEOUT, Session, Shared};
 const BATCH_INTERVAL: Duration = Duration::from_millis(4);
 /// A batch ends with the submission that takes it beyond this size.
 const MAX_BATCH_BYTES: usize = 256 << 10;
-const RESUBMISSION_BATCH_SIZE: usize = 512;
 /// One slot, after which a full mempool has room again.
 const RESUBMISSION_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -47,19 +46,21 @@ pub struct SubmissionQueue {
 }
 
 impl SubmissionQueue {
+    pub fn check_not_overdue(&self) -> ApiResult<()> {
+        match self.overdue_count.load(Ordering::Relaxed) {
+            0 => Ok(()),
+            _ => Err(ApiError::overloaded(
+                "this gateway's follower has not answered earlier submissions; retry later or at another node",
+            )),
+        }
+    }
+
     pub fn push_submission(
         &self,
         transactions: Vec<SignedTransaction>,
         min_heights: MinHeights,
     ) -> oneshot::Receiver<Vec<Admission>> {
         let (sender, receiver) = oneshot::channel();
-        if self.overdue_count.load(Ordering::Relaxed) > 0 {
-            let error = ApiError::overloaded(
-                "this gateway's follower has not answered earlier submissions; retry later or at another node",
-            );
-            drop(sender.send(vec![Admission::Refused(error.into()); transactions.len()]));
-            return receiver;
-        }
         let sizes = transactions
             .iter()
             .map(|transaction| transaction.as_bytes().len());
@@ -104,10 +105,9 @@ async fn send_batch(shared: Arc<Shared>, batch: Batch, min_heights: MinHeights) 
         (transactions.iter()).for_each(|transaction| interests.start_submission(transaction.id()));
     }
     shared.metrics.submissions.inc_by(count as u64);
-    let request = Request::Submit(batch.transactions, min_heights);
-    let mut call = pin!(shared.call_followers(request, LONG_CALL_TIMEOUT, |reply| {
-        check_admissions(reply, count)
-    }));
+    let submit =
+        |session: Arc<Session>| request_admissions(session, &batch.transactions, min_heights);
+    let mut call = pin!(shared.use_active_follower(LONG_CALL_TIMEOUT, submit));
     let reply = match timeout(CALL_TIMEOUT, &mut call).await {
         Ok(reply) => reply.ok(),
         // A socket that missed a late refusal would wait until the transaction's expiry.
@@ -166,9 +166,25 @@ fn record_admissions(
     admissions
 }
 
-fn check_admissions(reply: Reply, count: usize) -> Result<Vec<Admission>, LinkError> {
-    match reply {
-        Reply::Admissions(admissions) if admissions.len() == count => Ok(admissions),
+async fn request_admissions(
+    session: Arc<Session>,
+    transactions: &[SignedTransaction],
+    min_heights: MinHeights,
+) -> Result<Vec<Admission>, LinkError> {
+    let has_same_id = |(admission, transaction): (&Admission, &SignedTransaction)| match admission {
+        Admission::Stored(copies) => copies.iter().all(|copy| copy.id() == transaction.id()),
+        _ => true,
+    };
+    match session
+        .call(Request::Submit(transactions.to_vec(), min_heights))
+        .await?
+    {
+        Reply::Admissions(admissions)
+            if admissions.len() == transactions.len()
+                && admissions.iter().zip(transactions).all(has_same_id) =>
+        {
+            Ok(admissions)
+        }
         _ => Err(LinkError::unexpected_reply()),
     }
 }
@@ -183,31 +199,44 @@ pub async fn resubmit_transactions(
 ) {
     (shared.metrics.resubmissions).inc_by(transactions.len() as u64);
     while !transactions.is_empty() && session.is_open() {
-        let calls = transactions.chunks(RESUBMISSION_BATCH_SIZE).map(|chunk| {
-            let call = session.call(Request::Submit(chunk.to_vec(), MinHeights::default()));
-            async move {
-                (
-                    chunk,
-                    call.await
-                        .and_then(|reply| check_admissions(reply, chunk.len())),
-                )
-            }
+        // A successor that has applied fewer blocks can lack the sender's account or key.
+        let min_heights = MinHeights {
+            admission: 0,
+            refusal: *shared.block_height.borrow(),
+        };
+        let mut byte_count = 0;
+        let chunks = transactions.split_inclusive(|transaction| {
+            byte_count += transaction.as_bytes().len();
+            let is_full = byte_count >= MAX_BATCH_BYTES;
+            byte_count *= usize::from(!is_full);
+            is_full
         });
-        let (mut calls, mut retries) = (FuturesUnordered::from_iter(calls), Vec::new());
+        let (mut calls, mut retries) = (FuturesUnordered::new(), Vec::new());
+        for chunk in chunks {
+            let call = request_admissions(session.clone(), chunk, min_heights);
+            calls.push(call.map(move |admissions| (chunk, admissions)));
+        }
         while let Some((chunk, admissions)) = calls.next().await {
+            let admissions = admissions.unwrap_or_else(|error| {
+                retries.extend_from_slice(chunk);
+                if !matches!(error, LinkError::Refused(_)) {
+                    session.close(error);
+                }
+                Vec::new()
+            });
             let mut interests = shared.interests.lock();
-            for (transaction, admission) in chunk.iter().zip(admissions.unwrap_or_default()) {
+            for (transaction, admission) in chunk.iter().zip(admissions) {
                 match admission {
-                    Admission::Pending => {}
-                    Admission::Refused(error) if ApiError::from(error.clone()).body.retryable => {
+                    Admission::Pending | Admission::Stored(_) => {}
+                    Admission::Refused(error) if error.to_refusal().body.retryable => {
                         retries.push(transaction.clone());
                     }
-                    _ => interests.forget_admission(&transaction.id()),
+                    _ => interests.forget_admission(transaction),
                 }
             }
         }
         drop(calls);
-        let pending_count = shared.interests.lock().list_pending_transactions().count();
+        let pending_count = shared.interests.lock().count_pending_ids();
         (shared.metrics.pending_transactions).set(pending_count as i64);
         sleep(RESUBMISSION_INTERVAL).await;
         let interests = shared.interests.lock();

@@ -14,7 +14,7 @@ use meterchain_types::{
 };
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::{sleep, timeout};
 use tracing::info;
 
@@ -71,9 +71,12 @@ impl Gateway {
         let shared = Arc::new(Shared {
             runtime: Handle::current(),
             verifier: Verifier::new(&resources.anchor, resources.lineage.clone()),
+            bodies: Default::default(),
+            lineage_checks: RwLock::new(()),
             followers: followers.collect(),
             active: watch::Sender::new(None),
             blocks: Mutex::default(),
+            block_height: watch::Sender::new(0),
             interests: Mutex::default(),
             head: watch::Sender::new(None),
             submissions: Default::default(),
@@ -143,7 +146,8 @@ fn create_empty_head(anchor: &TrustAnchor) -> RemoteHead {
     }
 }
 
-async fn select_followers(shared: &Arc<Shared>) -> Infallible {
+/// Returns once each follower has answered or failed, or after [`STARTUP_TIMEOUT`].
+pub async fn wait_for_followers(shared: &Shared) {
     let has_answered = |follower: &Follower| {
         let view = follower.view.lock();
         view.status.is_some() || view.error.is_some()
@@ -154,6 +158,11 @@ async fn select_followers(shared: &Arc<Shared>) -> Infallible {
         }
     };
     let _ = timeout(STARTUP_TIMEOUT, wait_for_answers).await;
+}
+
+async fn select_followers(shared: &Arc<Shared>) -> Infallible {
+    wait_for_followers(shared).await;
+    drop(shared.lineage_checks.write().await);
     let mut failover = Failover::new(shared.followers.len());
     let (mut own_time, mut tick_time) = (Instant::now(), Instant::now());
     loop {

@@ -1,123 +1,66 @@
 //! Answers the API's requests through the active follower.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
-use ahash::HashMap;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use meterchain_api::link::{
-    Admission, BlockSearch, Finding, ForwardedRequest, ForwardedResponse, MinHeights, ProvenBlock,
-    Reply, Request, RowQuery, Selector,
+    Admission, BlockSearch, ForwardedRequest, ForwardedResponse, MinHeights, ProvenBlock, Reply,
+    Request, RowQuery, Selector,
 };
 use meterchain_api::{ApiError, ApiResult, Lookup, RemoteHead, Upstream};
-use meterchain_models::FollowerReport;
-use meterchain_storage::StoredTransaction;
+use meterchain_models::{FollowerReport, ReceiptDetail};
 use meterchain_types::{Block, SignedHeader, SignedTransaction, TransactionId};
 use tokio::time::timeout;
 
 use crate::error::{LinkError, Violation};
-use crate::follower::describe_follower;
-use crate::shared::{CALL_TIMEOUT, LONG_CALL_TIMEOUT, Shared};
+use crate::follower::{describe_follower, find_obstacle};
+use crate::shared::{CALL_TIMEOUT, Session, Shared};
 use crate::state::ProvenState;
-use crate::state_reads::create_request;
+use crate::state_reads::{MAX_BATCH_SIZE, create_request};
+
+/// The HTTP status of `history_unavailable` and `state_unavailable`.
+const GONE_STATUS: u16 = 410;
 
 pub struct Followers(pub Arc<Shared>);
 
 impl Shared {
     /// Waits until the API can decode `block`, which is verified.
-    async fn prepare_block(&self, block: &Block) -> ApiResult<()> {
+    pub async fn prepare_block(&self, block: &Block) -> ApiResult<()> {
         let head = self.wait_for_head(block.header.height).await?;
-        let reads = head.list_missing_code(self, block);
-        if reads.is_empty() {
-            return Ok(());
-        }
-        let store_code = |reply| head.store_code(self, reply, &reads);
-        (self.call_follower(
-            create_request(&head.header, &reads),
-            CALL_TIMEOUT,
-            store_code,
-        ))
-        .await
-    }
-
-    async fn look_up_transactions(&self, ids: &[TransactionId]) -> ApiResult<Vec<Lookup>> {
-        let slot = self
-            .head
-            .borrow()
-            .as_ref()
-            .map_or(0, |head| head.header.slot);
-        let permits = match ids.iter().any(|id| id.expiry_slot() < slot) {
-            true => &self.permits.old_lookups,
-            false => &self.permits.lookups,
-        };
-        let _permit = (timeout(CALL_TIMEOUT, permits.acquire()).await)
-            .map_err(|_| ApiError::overloaded("too many lookups wait for the follower"))?;
-        {
-            let mut interests = self.interests.lock();
-            ids.iter().for_each(|id| interests.watch_id(*id));
-        }
-        let check_reply = |reply| {
-            let Reply::Findings(findings, blocks) = reply else {
-                return Err(LinkError::unexpected_reply());
-            };
-            let mut entries = HashMap::default();
-            for proven in &blocks {
-                self.verifier.verify_block(proven)?;
-                let (height, slot) = (proven.block.header.height, proven.block.header.slot);
-                for entry in proven.block.entries.iter().cloned() {
-                    entries.insert(
-                        entry.transaction.id(),
-                        StoredTransaction {
-                            height,
-                            slot,
-                            entry,
-                        },
-                    );
-                }
-            }
-            let is_proven =
-                |(id, finding)| matches!(finding, &Finding::Final) == entries.contains_key(id);
-            if findings.len() != ids.len() || !ids.iter().zip(&findings).all(is_proven) {
-                return Err(Violation::Protocol("the findings do not match their entries").into());
-            }
-            Ok((findings, entries, blocks))
-        };
-        let request = Request::LookUp(ids.to_vec());
-        let (findings, entries, blocks) = self
-            .call_follower(request, CALL_TIMEOUT, check_reply)
+        for reads in head.list_missing_code(self, block).chunks(MAX_BATCH_SIZE) {
+            let store_code = |reply| head.store_code(self, reply, reads);
+            (self.call_follower(
+                create_request(&head.header, reads),
+                CALL_TIMEOUT,
+                store_code,
+            ))
             .await?;
-        for proven in &blocks {
-            self.prepare_block(&proven.block).await?;
         }
-        let mut lookups = Vec::with_capacity(ids.len());
-        for (id, finding) in ids.iter().zip(findings) {
-            lookups.push(match finding {
-                Finding::Undecided { is_pending } => {
-                    // After a failover, the gateway has transactions that its follower lacks.
-                    let is_pending = is_pending || self.interests.lock().is_pending(id);
-                    let head = self.head.borrow();
-                    match (head.as_ref()).is_some_and(|head| head.header.slot > id.expiry_slot()) {
-                        // The follower applies blocks later than its predecessor.
-                        true => Lookup::Failed(create_lag_error()),
-                        false => Lookup::Undecided { is_pending },
-                    }
-                }
-                Finding::Final => Lookup::Final(entries[id].clone()),
-                Finding::Expired { height } => {
-                    match self.wait_for_head(height).await?.header.slot > id.expiry_slot() {
-                        true => Lookup::Expired,
-                        false => Lookup::Failed(create_lag_error()),
-                    }
-                }
-                Finding::Failed(error) => Lookup::Failed(error.into()),
-            });
-        }
-        Ok(lookups)
+        Ok(())
     }
 
-    async fn find_block(&self, search: BlockSearch) -> ApiResult<(u64, Option<ProvenBlock>)> {
-        let _permit = self.permits.searches.acquire().await;
-        let check_reply = |reply| {
+    /// Returns the height from which blocks cover the selectors, once the gateway has those before it.
+    async fn fetch_covered_height(&self) -> ApiResult<u64> {
+        let check_reply = |reply| match reply {
+            Reply::NextHeight(height) => Ok(height),
+            _ => Err(LinkError::unexpected_reply()),
+        };
+        let height =
+            (self.call_follower(Request::GetNextHeight, CALL_TIMEOUT, check_reply)).await?;
+        let mut block_height = self.block_height.subscribe();
+        let wait = block_height.wait_for(|last_height| last_height + 1 >= height);
+        match timeout(CALL_TIMEOUT, wait).await.is_ok() {
+            true => Ok(height),
+            false => Err(ApiError::upstream_unavailable(format!(
+                "no follower has sent the blocks below height {height}"
+            ))),
+        }
+    }
+
+    async fn find_block(&self, search: &BlockSearch) -> ApiResult<(u64, Option<ProvenBlock>)> {
+        let check_reply = |reply| -> Result<_, LinkError> {
             let Reply::Block(height, block) = reply else {
                 return Err(LinkError::unexpected_reply());
             };
@@ -137,9 +80,15 @@ impl Shared {
             (block.iter()).try_for_each(|proven| self.verifier.verify_block(proven))?;
             Ok((height, block.map(|proven| *proven)))
         };
-        let request = Request::FindBlock(search.clone());
-        self.call_follower(request, LONG_CALL_TIMEOUT, check_reply)
-            .await
+        let attempt = |session: Arc<Session>| async move {
+            let (height, block) =
+                check_reply(session.call(Request::FindBlock(search.clone())).await?)?;
+            if let Some(proven) = &block {
+                self.bodies.verify_body(&session, proven, false).await?;
+            }
+            Ok((height, block))
+        };
+        self.search_followers(attempt, |_| false).await
     }
 
     async fn fetch_header(&self, height: u64) -> ApiResult<Option<Arc<SignedHeader>>> {
@@ -154,20 +103,18 @@ impl Shared {
             }
             _ => Err(LinkError::unexpected_reply()),
         };
-        (self.call_follower(
-            Request::ReadHeader { height },
-            LONG_CALL_TIMEOUT,
-            check_reply,
-        ))
-        .await
+        let attempt = |session: Arc<Session>| async move {
+            check_reply(session.call(Request::ReadHeader { height }).await?)
+        };
+        self.search_followers(attempt, Option::is_none).await
     }
 }
 
-fn create_lag_error() -> ApiError {
-    ApiError::upstream_unavailable("the follower has not reached the transaction's expiry_slot")
-}
-
 impl Upstream for Followers {
+    fn check_submissions_allowed(&self) -> ApiResult<()> {
+        self.0.submissions.check_not_overdue()
+    }
+
     fn submit_transactions(
         &self,
         transactions: Vec<SignedTransaction>,
@@ -182,11 +129,13 @@ impl Upstream for Followers {
         .boxed()
     }
 
-    fn look_up_transactions(&self, ids: Vec<TransactionId>) -> BoxFuture<'_, Vec<Lookup>> {
-        Box::pin(async move {
-            (self.0.look_up_transactions(&ids).await)
-                .unwrap_or_else(|error| ids.iter().map(|_| Lookup::Failed(error.clone())).collect())
-        })
+    fn look_up_transactions(
+        &self,
+        client: IpAddr,
+        ids: Vec<TransactionId>,
+        detail: ReceiptDetail,
+    ) -> BoxFuture<'_, ApiResult<Vec<Lookup>>> {
+        Box::pin(async move { self.0.look_up_transactions(client, &ids, detail).await })
     }
 
     fn add_selector(&self, selector: &Selector) {
@@ -211,22 +160,20 @@ impl Upstream for Followers {
             if selector == Selector::Nothing {
                 return Ok(0);
             }
-            let check_reply = |reply| match reply {
-                Reply::NextHeight(height) => Ok(height),
-                _ => Err(LinkError::unexpected_reply()),
-            };
-            let request =
-                || (self.0).call_follower(Request::GetNextHeight, CALL_TIMEOUT, check_reply);
+            let request = || self.0.fetch_covered_height();
             height.get_or_try_init(request).await.copied()
         })
     }
 
     fn find_block(
         &self,
+        client: IpAddr,
         search: BlockSearch,
     ) -> BoxFuture<'_, ApiResult<(u64, Option<ProvenBlock>)>> {
         Box::pin(async move {
-            let (height, block) = self.0.find_block(search).await?;
+            let permit = self.0.permits.searches.acquire_permit(client).await;
+            let (height, block) = self.0.find_block(&search).await?;
+            drop(permit);
             if let Some(proven) = &block {
                 self.0.prepare_block(&proven.block).await?;
             }
@@ -261,21 +208,28 @@ impl Upstream for Followers {
         request: ForwardedRequest,
     ) -> BoxFuture<'_, ApiResult<ForwardedResponse>> {
         self.0.metrics.forwarded_requests.inc();
-        let check_reply = |reply| match reply {
-            Reply::Response(response) => Ok(response),
-            _ => Err(LinkError::unexpected_reply()),
-        };
         Box::pin(async move {
-            let _permit = (self.0.permits.forwarded_requests.try_acquire())
+            let permit = (self.0.permits.forwarded_requests).acquire_permit(request.client);
+            let _permit = (timeout(CALL_TIMEOUT, permit).await)
                 .map_err(|_| ApiError::overloaded("too many requests wait for the follower"))?;
-            (self.0)
-                .call_follower(Request::Forward(request), LONG_CALL_TIMEOUT, check_reply)
-                .await
+            let attempt = |session: Arc<Session>| {
+                (session.call(Request::Forward(request.clone()))).map(|reply| match reply? {
+                    Reply::Response(response) => Ok(response),
+                    _ => Err(LinkError::unexpected_reply()),
+                })
+            };
+            let is_missing = |response: &ForwardedResponse| response.status == GONE_STATUS;
+            self.0.search_followers(attempt, is_missing).await
         })
     }
 
     fn get_first_height(&self) -> u64 {
-        self.0.blocks.lock().first_height
+        let heights = self.0.followers.iter().filter_map(|follower| {
+            let view = follower.view.lock();
+            let is_usable = find_obstacle(&self.0, &view).is_none();
+            (view.status.as_ref().filter(|_| is_usable)).map(|status| status.first_height)
+        });
+        heights.min().unwrap_or(0)
     }
 
     fn count_pending_transactions(&self) -> usize {

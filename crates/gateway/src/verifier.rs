@@ -123,9 +123,15 @@ impl Verifier {
         let header = &proven.block.header;
         self.verify_header(header, &proven.finality)?;
         let receipts_hash = &header.commitments.receipts_hash;
-        match is_provable(header)
-            && (proven.proof).verify_entries(receipts_hash, &proven.block.entries)
-        {
+        let rules = header.get_rules().ok().filter(|_| is_provable(header));
+        match rules.is_some_and(|rules| {
+            (proven.proof).verify_entries(
+                rules,
+                receipts_hash,
+                &proven.block.entries,
+                proven.totals,
+            )
+        }) {
             true => Ok(()),
             false => Err(Violation::WrongEntries(header.height).into()),
         }

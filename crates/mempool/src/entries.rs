@@ -196,7 +196,7 @@ impl Entries {
         self.contains(id) || self.invalidated.contains_key(id)
     }
 
-    fn get_pending(&self, id: &TransactionId) -> Option<&SignedTransaction> {
+    pub fn get_pending(&self, id: &TransactionId) -> Option<&SignedTransaction> {
         self.get(id).or_else(|| self.invalidated.get(id))
     }
 

@@ -228,6 +228,16 @@ impl Mempool {
         self.pool.read().entries.get(&transaction.id()) == Some(transaction)
     }
 
+    /// Returns the copies that the pool keeps under `id`: at most the pending one and its spare.
+    pub fn list_copies(&self, id: &TransactionId) -> Vec<SignedTransaction> {
+        let entries = &self.pool.read().entries;
+        let pending = entries.get_pending(id).cloned();
+        pending
+            .into_iter()
+            .chain(entries.get_spare_copy(id))
+            .collect()
+    }
+
     /// Returns the totals over all pending transactions.
     pub fn get_status(&self) -> MempoolStatus {
         self.pool.read().entries.get_totals()

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use meterchain_types::{Commitment, Hash, LocalFault};
+use meterchain_types::{Commitment, Hash, LocalFault, read_bounded_vec};
 
 use crate::hashing::{EMPTY_HASH, hash_bucket, hash_inner};
 use crate::key_bits::{find_first_difference, get_end_bit_index, is_bit_set};
@@ -13,6 +13,9 @@ use crate::node::Node;
 use crate::{Proof, ProofEnd, ProofEntry, ProofStep, Record, ScanOrder, State, StateReader};
 
 type Entries = Vec<(Bytes, Bytes)>;
+
+/// A node takes 40 times more memory than its encoding can, so the size of a message is no bound.
+const MAX_NODE_COUNT: usize = 1 << 21;
 
 /// A read that [`State::prove_reads`] can prove.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -43,7 +46,9 @@ impl StateRead {
 
 /// A part of a tree, in preorder. It is empty for the empty state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct MultiProof(Vec<ProofNode>);
+pub struct MultiProof(
+    #[borsh(deserialize_with = "read_bounded_vec::<_, _, MAX_NODE_COUNT>")] Vec<ProofNode>,
+);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum ProofNode {
@@ -79,7 +84,7 @@ trait NodeSource {
         }
     }
 
-    fn run_read(&mut self, read: &StateRead) -> Result<Entries, LocalFault> {
+    fn run_read(&mut self, read: &StateRead, max_bytes: usize) -> Result<Entries, LocalFault> {
         match read {
             StateRead::Key(key) => {
                 let entries = split_bucket(&self.find_bucket(key)?, |found| found == key);
@@ -92,7 +97,12 @@ trait NodeSource {
                 limit,
             } => {
                 let limit = usize::try_from(*limit).unwrap_or(usize::MAX);
-                self.scan_range(*is_descending, prefix, cursor.as_deref(), limit)
+                self.scan_range(
+                    *is_descending,
+                    prefix,
+                    cursor.as_deref(),
+                    (limit, max_bytes),
+                )
             }
         }
     }
@@ -102,7 +112,7 @@ trait NodeSource {
         is_descending: bool,
         prefix: &[u8],
         cursor: Option<&[u8]>,
-        limit: usize,
+        (limit, max_bytes): (usize, usize),
     ) -> Result<Entries, LocalFault> {
         let is_selected = |key: &[u8]| {
             key.starts_with(prefix)
@@ -137,8 +147,10 @@ trait NodeSource {
                 _ => break subtrees.push(index),
             }
         }
-        let mut entries = Vec::new();
+        // The count is of the values before the last one.
+        let (mut entries, mut byte_count) = (Entries::new(), 0_usize);
         while entries.len() < limit
+            && byte_count <= max_bytes
             && let Some(index) = subtrees.pop()
         {
             match self.visit_node(index)? {
@@ -150,7 +162,11 @@ trait NodeSource {
                     if is_descending {
                         selected.reverse();
                     }
-                    entries.extend(selected);
+                    for entry in selected {
+                        let previous_bytes = entries.last().map_or(0, |(_, value)| value.len());
+                        byte_count = byte_count.saturating_add(previous_bytes);
+                        entries.push(entry);
+                    }
                 }
             }
         }
@@ -207,6 +223,15 @@ impl NodeSource for Prover<'_> {
 impl State {
     /// Proves the results of `reads`. The state must have the [`Commitment::Ordered`] root.
     pub fn prove_reads(&self, reads: &[StateRead]) -> Result<MultiProof, LocalFault> {
+        self.prove_pages(reads, usize::MAX)
+    }
+
+    /// Like [`Self::prove_reads`], for [`PartialState::read_page`].
+    pub fn prove_pages(
+        &self,
+        reads: &[StateRead],
+        max_bytes: usize,
+    ) -> Result<MultiProof, LocalFault> {
         let Some(root) = self.trees.ordered.clone() else {
             return Ok(MultiProof::default());
         };
@@ -215,7 +240,7 @@ impl State {
             nodes: vec![(root, None)],
         };
         for read in reads {
-            prover.run_read(read)?;
+            prover.run_read(read, max_bytes)?;
         }
         let (mut nodes, mut indexes) = (Vec::with_capacity(prover.nodes.len()), vec![0]);
         while let Some(index) = indexes.pop() {
@@ -285,8 +310,14 @@ impl NodeSource for &PartialState {
 impl PartialState {
     /// Returns the entries that `read` selects.
     pub fn read_entries(&self, read: &StateRead) -> Result<Entries, LocalFault> {
+        self.read_page(read, usize::MAX)
+    }
+
+    /// Like [`Self::read_entries`], but a range can end once its values before the last one exceed
+    /// `max_bytes`.
+    pub fn read_page(&self, read: &StateRead, max_bytes: usize) -> Result<Entries, LocalFault> {
         let mut source = self;
-        source.run_read(read)
+        source.run_read(read, max_bytes)
     }
 
     /// Like [`State::prove`], for a key whose read is proven.

@@ -321,7 +321,8 @@ impl State {
         Ok(state)
     }
 
-    fn get_memory_bytes(&self) -> usize {
+    /// Returns the memory of the nodes that are in no stored page, and so cannot be evicted.
+    pub fn get_memory_bytes(&self) -> usize {
         self.trees.iter_roots().map(Node::get_memory_bytes).sum()
     }
 

@@ -58,7 +58,7 @@ impl BodyHasher {
             ids: Sha256::new(),
             transactions: Sha256::new(),
             receipts: match rules.has_receipt_tree {
-                true => ReceiptHasher::Tree(ReceiptTreeHasher::default()),
+                true => ReceiptHasher::Tree(ReceiptTreeHasher::new(rules)),
                 false => ReceiptHasher::Concatenation(Sha256::new()),
             },
         }

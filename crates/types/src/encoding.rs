@@ -47,6 +47,19 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
     Ok(borsh::from_slice(bytes)?)
 }
 
+/// Reads a vector of at most `MAX_LENGTH` items, for those that take much more memory than bytes.
+pub fn read_bounded_vec<T: BorshDeserialize, R: Read, const MAX_LENGTH: usize>(
+    reader: &mut R,
+) -> io::Result<Vec<T>> {
+    let length = u32::deserialize_reader(reader)?;
+    if usize::try_from(length).is_ok_and(|length| length <= MAX_LENGTH) {
+        return (0..length).map(|_| T::deserialize_reader(reader)).collect();
+    }
+    Err(create_decode_error(format!(
+        "a list has {length} items, expected at most {MAX_LENGTH}"
+    )))
+}
+
 pub(crate) fn create_decode_error(message: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message.to_string())
 }

@@ -59,8 +59,8 @@ pub use cost::ResourceCost;
 pub use draw_keys::{Coefficient, DrawKeys, ThresholdSignature, compute_producers_hash};
 pub use encoded_receipt::EncodedReceipt;
 pub use encoding::{
-    DecodeError, Version, decode, encode, encode_into, get_encoded_length, read_extended,
-    write_extended,
+    DecodeError, Version, decode, encode, encode_into, get_encoded_length, read_bounded_vec,
+    read_extended, write_extended,
 };
 pub use epoch::{
     EpochConfig, InvalidEpoch, LeaderSchedule, MAX_BLOCK_BYTES, MAX_PRODUCERS, MissedTurn,
@@ -79,7 +79,7 @@ pub use player_key::{
     PlayerKeyId,
 };
 pub use receipt::{ErrorCode, Event, FailedCall, Input, LeadingResult, Outcome, Receipt};
-pub use receipt_tree::{ReceiptProof, ReceiptTree};
+pub use receipt_tree::{EntryTotals, ReceiptProof, ReceiptTree};
 pub use refusal::Refusal;
 pub use rules::*;
 pub use scheduled_call::{

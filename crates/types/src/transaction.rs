@@ -377,6 +377,11 @@ impl SignedTransaction {
         self.0.id
     }
 
+    /// Returns the hash of the signed content. Unlike the id, it covers every field in every format.
+    pub fn get_digest(&self) -> Hash {
+        self.0.digest
+    }
+
     /// Returns the signed content.
     pub fn body(&self) -> &Transaction {
         &self.0.body

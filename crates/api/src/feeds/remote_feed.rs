@@ -88,7 +88,8 @@ pub async fn retry_request<T, F: Future<Output = ApiResult<T>>>(
 
 pub async fn fetch_block(caller: &Caller, search: BlockSearch) -> ApiResult<SearchOutput> {
     let upstream = caller.context.source.require_upstream()?;
-    let (height, proven) = retry_request(|| upstream.find_block(search.clone())).await?;
+    let (height, proven) =
+        retry_request(|| upstream.find_block(caller.client, search.clone())).await?;
     let block = proven.map(|proven| {
         let block = IndexedBlock::from_part(&proven);
         let lease = (caller.connection).acquire_lease(Resource::Bytes, block.estimate_bytes());

@@ -25,6 +25,9 @@ const MEMPOOL_POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub fn check_submissions_allowed(caller: &Caller) -> ApiResult<()> {
     let (context, now) = (&caller.context, Instant::now().into());
     context.source.get_head().check_caught_up()?;
+    if let Some(upstream) = context.source.get_upstream() {
+        return upstream.check_submissions_allowed();
+    }
     if (context.refusal_budget).should_shed_request(&caller.connection.last_refusal, now) {
         (context.record_refusal)("overloaded");
         return Err(ApiError::overloaded(
@@ -155,10 +158,9 @@ pub async fn admit_batch(
 }
 
 /// Returns whether the transaction `id` may be final or expired in `state` or in a certified block.
-/// A gateway cannot rule that out.
+/// On a gateway, whose blocks lack most entries, `false` proves nothing.
 pub fn may_be_decided(context: &Context, state: &HeadState, id: &TransactionId) -> bool {
-    context.gateway.is_some()
-        || id.expiry_slot() <= state.header.slot
+    id.expiry_slot() <= state.header.slot
         || context.source.is_final(state, id)
         || context
             .find_certified_height(id, state.header.height)

@@ -289,6 +289,10 @@ impl Subscription {
                     // No earlier block has marked this subscription.
                     self.search_end_height = self.search_end_height.max(height);
                     remote.covered_height = height;
+                    // The last of those can still be on its way, and then nothing else would wake it.
+                    let interest = Interest::Height(height.saturating_sub(1));
+                    (self.caller.context.delivery).add_subscriber(&[interest], &self.subscriber);
+                    self.interests.push(interest);
                 }
                 if let Some((height, block)) = output.search {
                     (self.next_height, remote.fetched_block) = (height, block);

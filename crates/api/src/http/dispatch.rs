@@ -82,7 +82,8 @@ impl Dispatcher {
         } else {
             Box::pin(self.route_request(request.map(Body::new), client, requirements, lease)).await
         };
-        let freshness = freshness.unwrap_or_else(|| self.context.source.get_head().get_freshness());
+        let freshness = (response.extensions_mut().remove().or(freshness))
+            .unwrap_or_else(|| self.context.source.get_head().get_freshness());
         write_headers(&self.context, freshness, response.headers_mut());
         response
     }

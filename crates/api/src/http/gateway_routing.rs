@@ -125,7 +125,10 @@ async fn forward_request(
     let answer = gateway.upstream.forward_request(request).await?;
     let create_error = || ApiError::upstream_unavailable("a follower sent a malformed response");
     if let Some((height, slot)) = answer.head {
-        // The client's next request must not go back in height.
+        // Neither this answer nor the client's next one may go back in height.
+        if height < scope.get_height() {
+            return Err(create_error());
+        }
         let head = wait_for_head(&scope.context, height).await?;
         scope.freshness.record_head(&head)?;
         scope.freshness.record_position(height, slot);

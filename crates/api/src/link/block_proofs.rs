@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meterchain_types::Block;
+use meterchain_types::{Block, EntryTotals};
 
 use super::messages::{Finality, ProvenBlock};
 use crate::caller::Caller;
@@ -61,7 +61,8 @@ pub fn prove_entries(
     mut indexes: Vec<usize>,
 ) -> ApiResult<ProvenBlock> {
     let header = block.block.header.clone();
-    if !header.get_rules()?.has_receipt_tree {
+    let rules = header.get_rules()?;
+    if !rules.has_receipt_tree {
         let (height, version) = (header.height, header.protocol_version);
         let mut error = ApiError::history_unavailable("", height + 1);
         error.body.message = format!(
@@ -78,10 +79,12 @@ pub fn prove_entries(
             entries: Arc::new(entries.collect()),
         },
         finality,
-        proof: (block.get_receipt_tree())
+        proof: (block.get_receipt_tree(rules))
             .prove_entries(indexes.into_iter().map(|index| index as u32).collect()),
-        charged_us: block.get_totals().charged_us,
-        has_system_call: block.has_system_call(),
+        totals: EntryTotals {
+            charged_us: block.get_totals().charged_us,
+            has_system_call: block.has_system_call(),
+        },
     })
 }
 

@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use borsh::{BorshDeserialize, BorshSerialize};
+use meterchain_models::ErrorBody;
 use meterchain_state::{MultiProof, StateRead};
 use meterchain_storage::SignedLineage;
 use meterchain_types::{
-    Block, Certificate, Hash, MAX_BLOCK_BYTES, ReceiptProof, SignedHeader, SignedTransaction,
-    TransactionId, state_key,
+    Block, Certificate, EntryTotals, Hash, MAX_BLOCK_BYTES, Name, ReceiptProof, SignedHeader,
+    SignedTransaction, TransactionId, read_bounded_vec, state_key,
 };
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 
@@ -27,15 +28,27 @@ pub use crate::rows::{RowQuery, RowsRefusal};
 
 /// The number is the version of the messages.
 pub const LINK_PATH: &str = "/link/1";
+/// The query of a gateway that accepts [`Admission::Stored`], [`Finding::Deferred`] and scans that end at
+/// [`MAX_SCAN_BYTES`]. A gateway of release 0.5.0 lacks it, and a follower of that release ignores it.
+pub const LINK_QUERY: &str = "revision=2";
+
+/// A message can hold a whole block with its proof.
+pub const MAX_MESSAGE_BYTES: usize = 2 * MAX_BLOCK_BYTES as usize;
+/// A follower proves a scan only until its values before the last one exceed this size.
+pub const MAX_SCAN_BYTES: usize = 256 << 10;
+/// Exceeds the transactions or ids of any request.
+const MAX_RESULT_COUNT: usize = 1 << 16;
+const MAX_ERROR_BYTES: usize = 16 << 10;
+const MAX_NAME_BYTES: usize = 1 << 10;
 
 /// How long a gateway waits for a follower. It covers a failover and the repeated request.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// A follower abandons a [`Request::LookUp`] after this long, before its gateway does.
 pub const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Returns the limits of both ends. A message can hold a whole block with its proof.
+/// Returns the limits of both ends.
 pub fn create_socket_config() -> WebSocketConfig {
-    let max_bytes = Some(2 * MAX_BLOCK_BYTES as usize);
+    let max_bytes = Some(MAX_MESSAGE_BYTES);
     // The library clears the whole read buffer before each read.
     (WebSocketConfig::default()
         .read_buffer_size(16 << 10)
@@ -51,6 +64,11 @@ pub fn create_contracts_read() -> StateRead {
         cursor: None,
         limit: u32::MAX,
     }
+}
+
+/// Returns the read of the operator's account, whose keys sign recoveries.
+pub fn create_operator_read() -> StateRead {
+    StateRead::Key(state_key::account(&Name::OPERATOR).to_vec())
 }
 
 /// The entries of a block that a feed needs. It may get more.
@@ -138,12 +156,35 @@ pub enum FollowerMessage {
     Applied {
         height: u64,
         age_ms: u64,
-        /// The proof of [`create_contracts_read`].
+        /// The proof of [`create_contracts_read`] and of [`create_operator_read`], which a follower
+        /// of release 0.5.0 omits.
         contracts: MultiProof,
     },
     Reply(u64, Result<Reply, RemoteError>),
     /// It follows the [`Self::Applied`] of its height.
     Rows(ProvenRows),
+}
+
+impl FollowerMessage {
+    /// Decodes a follower's `bytes`, and checks each value that needs no other message or proof.
+    pub fn decode_checked(bytes: &[u8]) -> Result<Self, &'static str> {
+        let message = meterchain_types::decode(bytes).map_err(|_| "it does not decode")?;
+        match &message {
+            Self::Status(status) if status.name.len() > MAX_NAME_BYTES => {
+                Err("its name is too long")
+            }
+            Self::Rows(rows) if rows.parent_height >= rows.height => {
+                Err("its rows do not follow their parent_height")
+            }
+            // Any other status would be an interim response or a change of protocol.
+            Self::Reply(_, Ok(Reply::Response(response)))
+                if !(200..600).contains(&response.status) =>
+            {
+                Err("its response has an invalid status")
+            }
+            _ => Ok(message),
+        }
+    }
 }
 
 /// The watched queries that the blocks after `parent_height` can have changed, up to `height`.
@@ -199,17 +240,19 @@ pub struct ProvenBlock {
     pub block: Block,
     pub finality: Finality,
     pub proof: ReceiptProof,
-    /// Of the whole block, and not proven.
-    pub charged_us: u64,
-    /// Of the whole block, and not proven.
-    pub has_system_call: bool,
+    pub totals: EntryTotals,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
-    Admissions(Vec<Admission>),
+    Admissions(
+        #[borsh(deserialize_with = "read_bounded_vec::<_, _, MAX_RESULT_COUNT>")] Vec<Admission>,
+    ),
     /// A finding for each id, and the entries of those that are [`Finding::Final`].
-    Findings(Vec<Finding>, Vec<ProvenBlock>),
+    Findings(
+        #[borsh(deserialize_with = "read_bounded_vec::<_, _, MAX_RESULT_COUNT>")] Vec<Finding>,
+        Vec<ProvenBlock>,
+    ),
     NextHeight(u64),
     Ancestry {
         lineage: Option<Arc<SignedLineage>>,
@@ -226,10 +269,13 @@ pub enum Reply {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Admission {
+    /// The follower has a copy with this id, which need not be the submitted one.
     Pending,
     /// The transaction may be final or expired.
     Unknown,
     Refused(RemoteError),
+    /// The follower keeps these copies under this id, or if there are none, exactly the submitted one.
+    Stored(#[borsh(deserialize_with = "read_bounded_vec::<_, _, 2>")] Vec<SignedTransaction>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -244,6 +290,8 @@ pub enum Finding {
         height: u64,
     },
     Failed(RemoteError),
+    /// The reply has no room for its entry, so the gateway must ask again.
+    Deferred,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -272,13 +320,54 @@ impl From<ApiError> for RemoteError {
     }
 }
 
-impl From<RemoteError> for ApiError {
-    fn from(error: RemoteError) -> Self {
-        let status = StatusCode::from_u16(error.status).ok();
-        let status = status.filter(|status| status.is_client_error() || status.is_server_error());
-        match status.zip(serde_json::from_slice(&error.body).ok()) {
-            Some((status, body)) => Self { status, body },
-            None => Self::upstream_unavailable("a follower sent a malformed error"),
+impl RemoteError {
+    fn parse_body(&self) -> Option<ErrorBody> {
+        let bytes = Some(&self.body).filter(|bytes| bytes.len() <= MAX_ERROR_BYTES)?;
+        let body: ErrorBody = serde_json::from_slice(bytes).ok()?;
+        body.details.is_object().then_some(body)
+    }
+
+    /// Returns the refusal of a transaction, which is the follower's word.
+    pub fn to_refusal(&self) -> ApiError {
+        let create_error = |body| ApiError {
+            status: StatusCode::BAD_REQUEST,
+            body: Box::new(body),
+        };
+        self.parse_body()
+            .map_or_else(report_malformed_error, create_error)
+    }
+
+    /// Returns why the follower has not answered a request. Nothing proves an error, so only those
+    /// pass that claim nothing about the chain.
+    pub fn to_failure(&self) -> ApiError {
+        let Some(body) = self.parse_body() else {
+            return report_malformed_error();
+        };
+        match FAILURE_CODES
+            .into_iter()
+            .find(|(code, _)| body.code == *code)
+        {
+            Some((code, status)) => {
+                let mut error =
+                    ApiError::new(status, code, body.message).with_details(body.details);
+                error.body.retryable = status != StatusCode::GONE;
+                error
+            }
+            None => ApiError::upstream_unavailable("the follower has not answered the request"),
         }
     }
+}
+
+/// The errors with which a node says that it cannot answer.
+const FAILURE_CODES: [(&str, StatusCode); 6] = [
+    ("archive_unavailable", StatusCode::SERVICE_UNAVAILABLE),
+    ("history_unavailable", StatusCode::GONE),
+    ("internal_error", StatusCode::INTERNAL_SERVER_ERROR),
+    ("not_ready", StatusCode::SERVICE_UNAVAILABLE),
+    ("overloaded", StatusCode::SERVICE_UNAVAILABLE),
+    ("rate_limited", StatusCode::TOO_MANY_REQUESTS),
+];
+
+fn report_malformed_error() -> ApiError {
+    ApiError::upstream_unavailable("a follower sent a malformed error")
 }

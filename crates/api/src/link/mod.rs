@@ -5,11 +5,13 @@
 
 mod block_proofs;
 mod messages;
+mod output;
 mod queries;
 mod retained_states;
 mod session;
 
 pub use self::messages::*;
-pub(crate) use self::queries::prove_reads;
+pub use self::output::ByteBudget;
+pub(crate) use self::output::Output;
 pub(crate) use self::retained_states::{RetainedStates, StateWindow};
 pub(crate) use self::session::open_link;

@@ -1,7 +1,7 @@
 //! Answers a gateway's requests.
 
 use std::collections::BTreeMap;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use ahash::HashMap;
 use axum::Router;
@@ -9,7 +9,7 @@ use axum::body::{Body, to_bytes};
 use axum::http::{StatusCode, header};
 use meterchain_models::{ReceiptDetail, TransactionResult, TransactionStatus};
 use meterchain_state::{MultiProof, StateRead};
-use meterchain_types::TransactionId;
+use meterchain_types::{TransactionId, get_encoded_length};
 use tokio::time::timeout;
 use tower::ServiceExt;
 
@@ -31,37 +31,52 @@ use crate::queries::postings::FilterKey;
 /// A search returns after this many heights, so that other requests get their turn.
 const MAX_SEARCHED_BLOCK_COUNT: usize = 128;
 
-/// `next_height` is that of the next block that the link sends.
-pub async fn answer_request(
-    caller: &Caller,
-    states: &StateWindow,
-    next_height: u64,
-    request: Request,
-) -> ApiResult<Reply> {
-    let context = &caller.context;
+/// A lookup's reply ends with the entry that takes it beyond this size.
+const MAX_LOOKUP_BYTES: usize = 4 << 20;
+
+/// The link on which a request has arrived.
+pub struct Call {
+    pub caller: Caller,
+    pub states: Arc<StateWindow>,
+    /// Of the next block that the link sends.
+    pub next_height: u64,
+    /// See [`LINK_QUERY`].
+    pub has_revision_2: bool,
+}
+
+pub async fn answer_request(call: &Call, request: Request) -> ApiResult<Reply> {
+    let (caller, context) = (&call.caller, &call.caller.context);
     match request {
         Request::Submit(transactions, min_heights) => {
-            let results = admit_transactions(caller, transactions, min_heights).await;
+            let results = admit_transactions(caller, transactions.clone(), min_heights).await;
+            let mempool = &context.get_node_services()?.mempool;
             let head = context.source.get_head();
             // The mempool can still hold a transaction whose block the link has sent without it.
             let is_decided = |id| may_be_decided(context, &head.chain_state, &id);
-            let admissions = results.into_iter().map(|result| {
-                match result.id.is_some_and(is_decided)
-                    && result.status == TransactionStatus::Pending
-                {
-                    true => Admission::Unknown,
-                    false => describe_admission(result),
-                }
-            });
+            let admissions = results
+                .into_iter()
+                .zip(transactions)
+                .map(|(result, transaction)| match describe_admission(result) {
+                    Admission::Pending if is_decided(transaction.id()) => Admission::Unknown,
+                    Admission::Pending if call.has_revision_2 => {
+                        let copies = mempool.list_copies(&transaction.id());
+                        match &copies[..] {
+                            [] => Admission::Pending,
+                            [copy] if *copy == transaction => Admission::Stored(Vec::new()),
+                            _ => Admission::Stored(copies),
+                        }
+                    }
+                    admission => admission,
+                });
             Ok(Reply::Admissions(admissions.collect()))
         }
         Request::LookUp(ids) => {
-            let lookup = Box::pin(timeout(LOOKUP_TIMEOUT, look_up_transactions(caller, ids)));
+            let lookup = Box::pin(timeout(LOOKUP_TIMEOUT, look_up_transactions(call, ids)));
             (lookup.await).map_err(|_| {
                 ApiError::overloaded("the follower has not finished the lookup in time")
             })?
         }
-        Request::GetNextHeight => Ok(Reply::NextHeight(next_height)),
+        Request::GetNextHeight => Ok(Reply::NextHeight(call.next_height)),
         Request::GetAncestry { first_epoch } => {
             let read = move |caller: &Caller| {
                 let history = caller.context.source.get_history()?;
@@ -88,10 +103,25 @@ pub async fn answer_request(
         }
         Request::ReadState { height, reads } => {
             // A gateway can come from a follower that applies blocks earlier.
-            states.insert_head(&wait_for_head(context, height).await?.chain_state);
+            let states = call.states.clone();
+            states.insert_head(context, &wait_for_head(context, height).await?.chain_state);
+            // Scans take longer, and must not delay the reads of single keys.
+            let has_scan = (reads.iter()).any(|read| matches!(read, StateRead::Range { .. }));
+            let flow = Flow::new(caller.client, ("proof", has_scan), caller.connection.id);
+            let max_bytes = if call.has_revision_2 {
+                MAX_SCAN_BYTES
+            } else {
+                usize::MAX
+            };
             let state = states.get_state(height);
-            let prove = move || state.map(|state| prove_reads(&state, &reads)).transpose();
-            let flow = Flow::new(caller.client, "proof", caller.connection.id);
+            let prove = move || {
+                let prove_pages = |state| {
+                    states
+                        .pin_state(height, state)
+                        .prove_pages(&reads, max_bytes)
+                };
+                Ok(state.map(prove_pages).transpose()?)
+            };
             Ok(Reply::State(context.reads.run_job(flow, prove).await?))
         }
         Request::Forward(request) => Box::pin(answer_client(caller, request)).await,
@@ -118,8 +148,8 @@ fn describe_admission(result: TransactionResult) -> Admission {
     }
 }
 
-async fn look_up_transactions(caller: &Caller, ids: Vec<TransactionId>) -> ApiResult<Reply> {
-    let context = &caller.context;
+async fn look_up_transactions(call: &Call, ids: Vec<TransactionId>) -> ApiResult<Reply> {
+    let (caller, context) = (&call.caller, &call.caller.context);
     let mempool = &context.get_node_services()?.mempool;
     let (mut findings, mut lookups) = (HashMap::default(), HistoryLookups::default());
     let mut final_ids = BTreeMap::<u64, Vec<_>>::new();
@@ -161,20 +191,37 @@ async fn look_up_transactions(caller: &Caller, ids: Vec<TransactionId>) -> ApiRe
             findings.insert(id, finding);
         }
     }
-    let mut blocks = Vec::new();
-    for (height, ids) in final_ids {
+    let (mut blocks, mut byte_count) = (Vec::new(), 0);
+    let deferred = match call.has_revision_2 {
+        true => Finding::Deferred,
+        false => Finding::Failed(ApiError::overloaded("the receipts exceed one reply").into()),
+    };
+    for (height, mut ids) in final_ids {
+        if byte_count >= MAX_LOOKUP_BYTES {
+            findings.extend(ids.into_iter().map(|id| (id, deferred.clone())));
+            continue;
+        }
         let prove = async {
-            let block = load_block(caller, height, None).await?;
-            let indexes = ids.iter().filter_map(|id| block.find_index(id)).collect();
+            let (block, mut indexes) = (load_block(caller, height, None).await?, Vec::new());
+            while byte_count < MAX_LOOKUP_BYTES
+                && let Some(id) = ids.get(indexes.len())
+            {
+                let index = (block.find_index(id))
+                    .ok_or_else(|| ApiError::internal(format!("block {height} lacks {id}")))?;
+                byte_count += get_encoded_length(&block.block.entries[index]);
+                indexes.push(index);
+            }
             prove_stored_entries(caller, block, indexes).await
         };
-        match prove.await {
-            Ok(block) => blocks.push(block),
-            Err(error) => {
-                findings
-                    .extend((ids.iter()).map(|id| (*id, Finding::Failed(error.clone().into()))));
+        let finding = match prove.await {
+            Ok(block) => {
+                ids.drain(..block.block.entries.len());
+                blocks.push(block);
+                deferred.clone()
             }
-        }
+            Err(error) => Finding::Failed(error.into()),
+        };
+        findings.extend(ids.into_iter().map(|id| (id, finding.clone())));
     }
     let get_finding = |id| findings.get(id).cloned().unwrap_or(Finding::Final);
     Ok(Reply::Findings(

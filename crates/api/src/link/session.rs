@@ -13,7 +13,7 @@ use futures::stream::SplitSink;
 use futures::{SinkExt, StreamExt};
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
-use meterchain_types::{TransactionId, decode, encode};
+use meterchain_types::{TransactionId, decode};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, timeout};
@@ -24,7 +24,8 @@ use tokio_tungstenite::tungstenite::protocol::Role;
 
 use super::block_proofs::{find_finality, load_block, prove_entries};
 use super::messages::*;
-use super::queries::{answer_request, prove_reads};
+use super::output::{Output, QueuedMessage};
+use super::queries::{Call, answer_request, prove_reads};
 use super::retained_states::StateWindow;
 use crate::caller::Caller;
 use crate::error::{ApiError, ApiResult};
@@ -37,7 +38,6 @@ use crate::rows::{WatchCommand, serve_watches};
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// A gateway that reads nothing for this long loses its link.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
-const OUTPUT_QUEUE_LENGTH: usize = 256;
 /// The link is not read while this many calls are in progress.
 const MAX_CALL_COUNT: usize = 4_096;
 /// A gateway that has missed more blocks starts at the head. They must fit its cache of blocks.
@@ -54,6 +54,7 @@ pub async fn open_link(scope: RequestScope, mut request: HttpRequest) -> ApiResu
     }
     let response = create_response_with_body(&request, Body::empty)
         .map_err(|error| ApiError::malformed(format!("expected a WebSocket handshake: {error}")))?;
+    let has_revision_2 = request.uri().query() == Some(LINK_QUERY);
     let (caller, upgrade) = (scope.into_caller(), hyper::upgrade::on(&mut request));
     let connection = caller.connection.clone();
     connection.upgrade_to_socket()?;
@@ -61,7 +62,7 @@ pub async fn open_link(scope: RequestScope, mut request: HttpRequest) -> ApiResu
         if let Ok(upgraded) = upgrade.await {
             let config = Some(create_socket_config());
             let socket = Socket::from_raw_socket(TokioIo::new(upgraded), Role::Server, config);
-            let Err(error) = serve_link(caller.clone(), socket.await).await;
+            let Err(error) = serve_link(caller.clone(), socket.await, has_revision_2).await;
             tracing::info!(gateway = %caller.client, %error, "a gateway's link has ended");
         }
         caller.connection.close();
@@ -70,10 +71,10 @@ pub async fn open_link(scope: RequestScope, mut request: HttpRequest) -> ApiResu
     Ok(response)
 }
 
-async fn serve_link(caller: Caller, socket: Socket) -> ApiResult<Infallible> {
+async fn serve_link(caller: Caller, socket: Socket, has_revision_2: bool) -> ApiResult<Infallible> {
     // The lease keeps the connection from counting as idle.
     let _lease = caller.connection.acquire_lease(Resource::Streams, 1);
-    let ((sink, mut input), (output, queue)) = (socket.split(), mpsc::channel(OUTPUT_QUEUE_LENGTH));
+    let ((sink, mut input), (output, queue)) = (socket.split(), Output::create_queue());
     let mut progress = caller.context.source.progress.subscribe();
     let (states, (row_commands, commands)) = (
         caller.context.retained_states.join_window(),
@@ -83,12 +84,14 @@ async fn serve_link(caller: Caller, socket: Socket) -> ApiResult<Infallible> {
         caller.context.clone(),
         states.clone(),
         commands,
-        output.clone(),
+        output.with_new_budget(),
     );
     let mut session = Session {
         states,
         row_commands,
         caller,
+        has_revision_2,
+        replies: output.with_new_budget(),
         output,
         calls: JoinSet::new(),
         ids: HashSet::default(),
@@ -132,10 +135,10 @@ fn create_closed_error() -> ApiError {
 
 async fn write_messages(
     mut sink: SplitSink<Socket, Message>,
-    mut queue: mpsc::Receiver<Vec<u8>>,
+    mut queue: mpsc::Receiver<QueuedMessage>,
 ) -> ApiResult<Infallible> {
     loop {
-        let bytes = queue.recv().await.ok_or_else(create_closed_error)?;
+        let (bytes, _permit) = queue.recv().await.ok_or_else(create_closed_error)?;
         let write = async {
             sink.feed(Message::binary(bytes)).await?;
             match queue.is_empty() {
@@ -181,7 +184,10 @@ impl Selection {
 struct Session {
     caller: Caller,
     states: Arc<StateWindow>,
-    output: mpsc::Sender<Vec<u8>>,
+    /// See [`LINK_QUERY`].
+    has_revision_2: bool,
+    output: Output,
+    replies: Output,
     row_commands: mpsc::UnboundedSender<WatchCommand>,
     calls: JoinSet<()>,
     ids: HashSet<TransactionId>,
@@ -198,7 +204,7 @@ struct Session {
 
 impl Session {
     async fn send_message(&self, message: FollowerMessage) -> ApiResult<()> {
-        (self.output.send(encode(&message)).await).map_err(|_| create_closed_error())
+        self.output.send_message(message).await
     }
 
     async fn handle_message(&mut self, message: GatewayMessage) -> ApiResult<()> {
@@ -245,12 +251,23 @@ impl Session {
             Request::LookUp(ids) => self.ids.extend(ids),
             _ => {}
         }
-        let (caller, states) = (self.caller.clone(), self.states.clone());
-        let (output, next_height) = (self.output.clone(), self.next_height.unwrap_or(0));
+        let call = Call {
+            caller: self.caller.clone(),
+            states: self.states.clone(),
+            next_height: self.next_height.unwrap_or(0),
+            has_revision_2: self.has_revision_2,
+        };
+        let output = self.replies.clone();
         self.calls.spawn(async move {
-            let reply = answer_request(&caller, &states, next_height, request).await;
-            let message = FollowerMessage::Reply(number, reply.map_err(RemoteError::from));
-            drop(output.send(encode(&message)).await);
+            let send_reply = |reply: ApiResult<Reply>| {
+                output.send_message(FollowerMessage::Reply(
+                    number,
+                    reply.map_err(RemoteError::from),
+                ))
+            };
+            if let Err(error) = send_reply(answer_request(&call, request).await).await {
+                drop(send_reply(Err(error)).await);
+            }
         });
     }
 
@@ -264,7 +281,7 @@ impl Session {
             (tip, self.tip_height) = (Some((block.block.header.clone(), finality)), height);
         }
         let head = context.source.get_head();
-        self.states.insert_head(&head.chain_state);
+        self.states.insert_head(context, &head.chain_state);
         let status = FollowerStatus {
             name: context.get_node_services()?.node_name.clone(),
             chain_id: context.chain_id,
@@ -289,7 +306,7 @@ impl Session {
         let context = self.caller.context.clone();
         // A head that is read afterwards has the ABIs of every delivered block.
         let (delivered_height, head) = (context.delivery.get_height(), context.source.get_head());
-        self.states.insert_head(&head.chain_state);
+        self.states.insert_head(&context, &head.chain_state);
         let height = head.chain_state.header.height;
         let Some(next_height) = &mut self.next_height else {
             return Ok(());
@@ -302,10 +319,11 @@ impl Session {
         }
         if height > self.applied_height {
             self.applied_height = height;
+            let reads = [create_contracts_read(), create_operator_read()];
             let applied = FollowerMessage::Applied {
                 height,
                 age_ms: head.get_freshness().age_ms,
-                contracts: prove_reads(&head.chain_state.state, &[create_contracts_read()])?,
+                contracts: prove_reads(&head.chain_state.state, &reads)?,
             };
             self.send_message(applied).await?;
             // Rows that start at the gateway's own block, if its state is retained, miss no change.

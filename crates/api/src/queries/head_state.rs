@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meterchain_chain::ChainState;
-use meterchain_state::{Proof, ScanOrder, State, StateReader};
+use meterchain_state::{Proof, ScanOrder, State, StateRead, StateReader};
 use meterchain_storage::PastState;
 use meterchain_types::{EpochConfig, LocalFault, SignedHeader};
 
@@ -46,6 +46,9 @@ impl HeadState {
 pub trait RemoteState: StateReader + Send + Sync {
     /// Proves the value or the absence of `key`.
     fn prove_key(&self, key: &[u8]) -> Result<Proof, LocalFault>;
+
+    /// Returns the start of the scan `read`, which can end at [`MAX_SCAN_BYTES`](crate::link::MAX_SCAN_BYTES).
+    fn read_page(&self, read: StateRead) -> Result<Vec<(Bytes, Bytes)>, LocalFault>;
 }
 
 /// The contents after one final block. A read can wait for the disk or the network, so it belongs on a
@@ -64,6 +67,22 @@ impl StateView {
             Self::Latest(state) => state.prove(key).map(Some),
             Self::Past(_) => Ok(None),
             Self::Remote(state) => state.prove_key(key).map(Some),
+        }
+    }
+
+    /// Like [`StateReader::scan_in_order`], but it can end at [`MAX_SCAN_BYTES`](crate::link::MAX_SCAN_BYTES).
+    pub fn scan_page(
+        &self,
+        order: ScanOrder,
+        prefix: &[u8],
+        cursor: Option<&[u8]>,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
+        match self {
+            Self::Remote(state) => {
+                state.read_page(StateRead::from_scan(order, prefix, cursor, limit))
+            }
+            _ => self.scan_in_order(order, prefix, cursor, limit),
         }
     }
 

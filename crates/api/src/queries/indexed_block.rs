@@ -8,7 +8,8 @@ use ahash::HashMap;
 use meterchain_models::ReceiptDetail;
 use meterchain_storage::BlockTotals;
 use meterchain_types::{
-    Block, BlockEntry, Certificate, Event, FinalBlock, LocalFault, Name, ReceiptTree, TransactionId,
+    Block, BlockEntry, Certificate, Event, FinalBlock, LocalFault, Name, ReceiptTree, Rules,
+    TransactionId,
 };
 
 use crate::link::ProvenBlock;
@@ -63,12 +64,12 @@ impl IndexedBlock {
     pub fn from_part(proven: &ProvenBlock) -> Self {
         let totals = BlockTotals {
             transaction_count: proven.proof.entry_count.into(),
-            charged_us: proven.charged_us,
+            charged_us: proven.totals.charged_us,
         };
         Self {
             positions: Some(proven.proof.indexes[..].into()),
             totals: totals.into(),
-            has_system_call: proven.has_system_call.into(),
+            has_system_call: proven.totals.has_system_call.into(),
             ..Self::new(proven.block.clone())
         }
     }
@@ -140,8 +141,8 @@ impl IndexedBlock {
         self.receipt_tree.get().is_some()
     }
 
-    pub fn get_receipt_tree(&self) -> &ReceiptTree {
-        (self.receipt_tree).get_or_init(|| ReceiptTree::build(&self.block.entries))
+    pub fn get_receipt_tree(&self, rules: &Rules) -> &ReceiptTree {
+        (self.receipt_tree).get_or_init(|| ReceiptTree::build(rules, &self.block.entries))
     }
 
     pub fn find_entry(&self, id: &TransactionId) -> Option<FinalEntry<'_>> {

@@ -147,8 +147,13 @@ impl StateSource {
         self.update_head(|head| {
             head.lineage = lineage;
             let (slot, now) = (state.header.slot, (head.read_boot_time)());
-            head.due_time = self.arrivals.lock().estimate_due_time(slot, now);
+            let mut arrivals = self.arrivals.lock();
+            head.due_time = arrivals.estimate_due_time(slot, now);
             if let Some((age, report)) = follower_health {
+                if !head.report.phase.has_caught_up() {
+                    arrivals.max_delay = report.max_delay;
+                    head.due_time = arrivals.assume_max_delay(now);
+                }
                 head.due_time = head.due_time.min(now.saturating_sub(age));
                 head.report = report;
             }

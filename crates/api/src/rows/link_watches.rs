@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use ahash::HashMap;
 use bytes::Bytes;
-use meterchain_state::{ChangeSet, ScanOrder, StateRead, StateReader};
-use meterchain_types::{LocalFault, Name, encode};
+use meterchain_state::{ChangeSet, ScanOrder, State, StateRead, StateReader};
+use meterchain_types::{LocalFault, Name, get_encoded_length};
 use smallvec::SmallVec;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -20,11 +20,12 @@ use super::query::{RowQuery, Selection, TableLayout};
 use super::window::{SCAN_PAGE_ROW_COUNT, WriteRun, narrow_run};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::link::{FollowerMessage, ProvenRows, RowNotice, StateWindow, prove_reads};
-use crate::queries::head_state::StateView;
+use crate::link::{FollowerMessage, Output, ProvenRows, RowNotice, StateWindow};
 
 /// Bounds the size of a proof, and so the time for which it delays a block on the link.
 const MAX_NOTICES_PER_MESSAGE: usize = 1_024;
+/// A larger proof is omitted, and the gateway requests it in parts.
+const MAX_PROOF_BYTES: usize = 16 << 20;
 /// A query with at most this many changed keys always gets their proof.
 const MAX_FEW_KEY_COUNT: usize = 4;
 /// The others share this many for each block. The gateway requests the rest at its clients' expense.
@@ -48,7 +49,7 @@ pub async fn serve_watches(
     context: Arc<Context>,
     states: Arc<StateWindow>,
     mut commands: mpsc::UnboundedReceiver<WatchCommand>,
-    output: mpsc::Sender<Vec<u8>>,
+    output: Output,
 ) -> ApiResult<Infallible> {
     let mut watches = LinkWatches {
         context,
@@ -73,7 +74,7 @@ pub async fn serve_watches(
         let messages;
         (messages, watches) = job.await.map_err(ApiError::internal)?;
         for message in messages? {
-            output.send(message).await.map_err(|_| report_end())?;
+            output.send_message(FollowerMessage::Rows(message)).await?;
         }
     }
 }
@@ -82,7 +83,7 @@ pub async fn serve_watches(
 struct LinkBlock {
     height: u64,
     slot: u64,
-    state: StateView,
+    state: State,
 }
 
 struct LinkWatches {
@@ -118,7 +119,7 @@ struct WatchedTable {
 type Notices = Vec<(u64, RowNotice, Vec<StateRead>)>;
 
 impl LinkWatches {
-    fn run_commands(&mut self, commands: Vec<WatchCommand>) -> ApiResult<Vec<Vec<u8>>> {
+    fn run_commands(&mut self, commands: Vec<WatchCommand>) -> ApiResult<Vec<ProvenRows>> {
         let mut messages = Vec::new();
         for command in commands {
             match command {
@@ -191,7 +192,7 @@ impl LinkWatches {
         }
     }
 
-    fn advance(&mut self, block: LinkBlock, messages: &mut Vec<Vec<u8>>) -> ApiResult<()> {
+    fn advance(&mut self, block: LinkBlock, messages: &mut Vec<ProvenRows>) -> ApiResult<()> {
         self.shared_page_bytes = 0;
         let parent_height = self
             .block
@@ -384,7 +385,7 @@ fn encode_notices(
     block: &LinkBlock,
     parent_height: u64,
     mut notices: Notices,
-    messages: &mut Vec<Vec<u8>>,
+    messages: &mut Vec<ProvenRows>,
 ) -> ApiResult<()> {
     loop {
         let mut reads = Vec::new();
@@ -393,13 +394,17 @@ fn encode_notices(
             reads.extend(notice_reads);
             (number, notice)
         }));
-        messages.push(encode(&FollowerMessage::Rows(ProvenRows {
+        let mut proof = block.state.prove_reads(&reads)?;
+        if get_encoded_length(&proof) > MAX_PROOF_BYTES {
+            proof = block.state.prove_reads(&[])?;
+        }
+        messages.push(ProvenRows {
             height: block.height,
             parent_height,
             notices: chunk,
-            proof: prove_reads(&block.state, &reads)?,
+            proof,
             is_last: notices.is_empty(),
-        })));
+        });
         if notices.is_empty() {
             return Ok(());
         }
@@ -407,7 +412,7 @@ fn encode_notices(
 }
 
 struct RecordingReader<'a> {
-    state: &'a StateView,
+    state: &'a State,
     reads: RefCell<Vec<StateRead>>,
 }
 

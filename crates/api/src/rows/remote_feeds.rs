@@ -30,7 +30,7 @@ const MAX_BACKLOG_LENGTH: usize = 16;
 /// Why a gateway does not take a follower's rows.
 #[derive(Clone, Copy, Debug)]
 pub enum RowsRefusal {
-    /// It does not have the header of their block.
+    /// It does not have their block, or not the state after it.
     UnknownBlock,
     /// Their proof does not match that header.
     WrongProof,
@@ -97,6 +97,7 @@ impl RemoteFeeds {
 
     /// Applies `batch`. The feeds that it has changed are woken later.
     fn apply_batch(&self, context: &Context, batch: Batch, wakeups: &mut Wakeups) {
+        let (progress, height) = (&context.rows.progress, batch.block.header.height);
         for (number, notice) in batch.notices {
             let Some(remote) = self.by_number.lock().get(&number).cloned() else {
                 continue;
@@ -109,6 +110,12 @@ impl RemoteFeeds {
                 }
                 continue;
             }
+            // A new follower can be behind the previous one, and starts a new query at its own height.
+            // A current feed counts as complete up to `progress`, so it must not start below that.
+            if remote.feed.get_position().height < height && height < progress.get_height() {
+                start_reload(remote);
+                continue;
+            }
             match remote.apply_notice(context, &batch.block, notice) {
                 Ok(has_changed) => {
                     remote.feed.set_current(true);
@@ -119,8 +126,6 @@ impl RemoteFeeds {
                 Err(_) => start_reload(remote),
             }
         }
-        let (progress, height) = (&context.rows.progress, batch.block.header.height);
-        // A new follower can be behind the previous one.
         if batch.is_last && height > progress.get_height() {
             progress.set_height(height, wakeups);
         }
@@ -129,7 +134,8 @@ impl RemoteFeeds {
 
 /// Verifies `rows`, and queues them for the feeds.
 pub async fn accept_rows(context: &Context, rows: ProvenRows) -> Result<(), RowsRefusal> {
-    let block = context.source.get_cached_block(rows.height);
+    let is_applied = rows.height <= context.source.get_head().chain_state.header.height;
+    let block = (context.source.get_cached_block(rows.height)).filter(|_| is_applied);
     let header = block.ok_or(RowsRefusal::UnknownBlock)?.block.header.clone();
     let state = (rows.proof.verify(&header.state_root)).ok_or(RowsRefusal::WrongProof)?;
     let batch = Batch {

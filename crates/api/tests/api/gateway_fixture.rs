@@ -1,67 +1,38 @@
-//! A gateway whose two followers are relays to one test server. A relay can alter or withhold messages.
+//! A gateway whose two followers are relays, by default to one test server.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{SinkExt, StreamExt};
 use meterchain_api::ApiConfig;
-use meterchain_api::link::{FollowerMessage, GatewayMessage, LINK_PATH};
 use meterchain_gateway::{Gateway, GatewayConfig, GatewayResources};
 use meterchain_platform::{AllowAllPeers, read_boot_time};
 use meterchain_storage::{OperatorKeys, SignedLineage, TrustAnchor};
 use meterchain_testkit::TestChain;
-use meterchain_types::{Lineage, Rules, decode, encode};
-use parking_lot::Mutex;
+use meterchain_types::{FinalBlock, Lineage, Rules};
 use serde_json::Value;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
-use tokio_tungstenite::tungstenite::Message;
-use tokio_tungstenite::{accept_async, client_async};
 
+pub use crate::gateway_relay::Relay;
 use crate::server::{TestServer, create_config, run_with_chain, send_request};
-
-/// Alters a follower's message, and returns whether it is passed on.
-type Filter = Box<dyn FnMut(&mut FollowerMessage) -> bool + Send>;
-
-pub struct Relay {
-    filter: Mutex<Filter>,
-    /// Everything that the gateway has sent.
-    pub messages: Mutex<Vec<GatewayMessage>>,
-}
-
-impl Relay {
-    pub fn set_filter(&self, filter: impl FnMut(&mut FollowerMessage) -> bool + Send + 'static) {
-        *self.filter.lock() = Box::new(filter);
-    }
-
-    async fn relay_link(self: Arc<Self>, stream: TcpStream, address: String) -> Option<()> {
-        let url = format!("ws://{address}{LINK_PATH}");
-        let upstream = TcpStream::connect(&address).await.ok()?;
-        (stream.set_nodelay(true).and(upstream.set_nodelay(true))).ok()?;
-        let (mut follower, _) = client_async(url, upstream).await.ok()?;
-        let mut gateway = accept_async(stream).await.ok()?;
-        loop {
-            tokio::select! {
-                message = gateway.next() => {
-                    let message = message?.ok()?;
-                    self.messages.lock().push(decode(&message.clone().into_data()).ok()?);
-                    follower.send(message).await.ok()?;
-                }
-                message = follower.next() => {
-                    let mut message = decode(&message?.ok()?.into_data()).ok()?;
-                    if (self.filter.lock())(&mut message) {
-                        gateway.send(Message::binary(encode(&message))).await.ok()?;
-                    }
-                }
-            }
-        }
-    }
-}
 
 pub struct Fixture {
     pub follower: TestServer,
+    pub admin_address: String,
+    /// The clock of the gateways that start later.
+    pub read_boot_time: Arc<dyn Fn() -> Duration + Send + Sync>,
     anchor: TrustAnchor,
-    admin_address: String,
+    genesis: TestChain,
+}
+
+/// Another follower, which replays the blocks that the test gives it.
+pub struct Replica {
+    pub server: TestServer,
+    pub admin_address: String,
+    unapplied: VecDeque<FinalBlock>,
+    _stop_sender: oneshot::Sender<()>,
 }
 
 pub struct TestGateway {
@@ -69,9 +40,11 @@ pub struct TestGateway {
     pub server: TestServer,
     pub relays: [Arc<Relay>; 2],
     pub later_lineage: JoinHandle<Arc<SignedLineage>>,
+    pub serving: JoinHandle<std::io::Result<()>>,
 }
 
-pub fn run_gateway_test(rules: &Rules, test: impl AsyncFnOnce(Fixture)) {
+/// Runs `test` with a server of `chain` and its admin address.
+fn run_follower(chain: TestChain, test: impl AsyncFnOnce(TestServer, String)) {
     // A bound socket that does not listen keeps the port from other tests, and lets the server bind it.
     let reservation = TcpSocket::new_v4().unwrap();
     reservation.set_reuseaddr(true).unwrap();
@@ -81,22 +54,49 @@ pub fn run_gateway_test(rules: &Rules, test: impl AsyncFnOnce(Fixture)) {
         admin_address: Some(admin_address),
         ..create_config()
     };
-    let chain = TestChain::with_rules(rules);
+    run_with_chain(config, Default::default(), chain, async |server| {
+        // The admin address listens before the public one answers.
+        server.get_json("/v1/status").await;
+        test(server, admin_address.to_string()).await;
+    });
+}
+
+pub fn run_gateway_test(rules: &Rules, test: impl AsyncFnOnce(Fixture)) {
+    let genesis = TestChain::with_rules(rules);
     let anchor = TrustAnchor {
-        chain_id: chain.chain.id(),
-        epoch: (*chain.head.epoch).clone(),
-        operator: OperatorKeys::read(&chain.head.state).unwrap(),
+        chain_id: genesis.chain.id(),
+        epoch: (*genesis.head.epoch).clone(),
+        operator: OperatorKeys::read(&genesis.head.state).unwrap(),
     };
-    run_with_chain(config, Default::default(), chain, async |mut follower| {
+    run_follower(genesis.clone(), async |mut follower, admin_address| {
         follower.finalize_block(&[]);
-        let admin_address = admin_address.to_string();
         test(Fixture {
             follower,
-            anchor,
             admin_address,
+            read_boot_time: Arc::new(read_boot_time),
+            anchor,
+            genesis,
         })
         .await;
     });
+}
+
+impl Replica {
+    /// Makes `block` known as final, without its state.
+    pub fn certify_block(&mut self, block: &FinalBlock) {
+        self.server.api.publish_certified(block);
+        self.unapplied.push_back(block.clone());
+    }
+
+    /// Replays the certified blocks.
+    pub fn apply_blocks(&mut self) {
+        for block in self.unapplied.drain(..) {
+            let server = &mut self.server;
+            server.chain.apply_block(&block.block).unwrap();
+            (server.state_store).finalize(&block.block.header, &server.chain.head.state);
+            server.apply_block(&(block, server.chain.head.clone()));
+        }
+    }
 }
 
 pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
@@ -106,6 +106,50 @@ pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
 }
 
 impl Fixture {
+    /// Starts a follower that has only the genesis.
+    pub async fn start_empty_replica(&self) -> Replica {
+        let (genesis, (sender, receiver)) = (self.genesis.clone(), oneshot::channel());
+        std::thread::spawn(move || {
+            run_follower(genesis, async |mut server, admin_address| {
+                let (stop_sender, stop) = oneshot::channel();
+                server.move_state_to_store();
+                drop(sender.send(Replica {
+                    server,
+                    admin_address,
+                    unapplied: VecDeque::new(),
+                    _stop_sender: stop_sender,
+                }));
+                drop(stop.await);
+            })
+        });
+        receiver.await.unwrap()
+    }
+
+    /// Starts a follower that has applied the blocks up to `height`.
+    pub async fn start_replica(&self, height: u64) -> Replica {
+        let mut replica = self.start_empty_replica().await;
+        for height in 1..=height {
+            replica.certify_block(&self.read_block(height));
+            replica.apply_blocks();
+        }
+        replica
+    }
+
+    pub fn read_block(&self, height: u64) -> FinalBlock {
+        self.follower.history.read_block(height).unwrap().unwrap()
+    }
+
+    /// Starts a gateway of the followers at `admin_addresses`, and waits until it has the head.
+    pub async fn start_gateway_of(&self, admin_addresses: [&str; 2]) -> TestGateway {
+        let relays = [
+            Relay::start(admin_addresses[0]).await,
+            Relay::start(admin_addresses[1]).await,
+        ];
+        let gateway = self.start_gateway_with(Lineage::default(), relays).await;
+        self.wait_for_gateway(&gateway).await;
+        gateway
+    }
+
     /// Starts a gateway whose second follower is silent, and waits until it has the follower's head.
     pub async fn start_ready_gateway(&self) -> TestGateway {
         let gateway = self.start_gateway(Lineage::default()).await;
@@ -119,28 +163,28 @@ impl Fixture {
     }
 
     pub async fn start_gateway(&self, lineage: Lineage) -> TestGateway {
-        let (mut config, mut relays) = (GatewayConfig::default(), Vec::new());
-        for is_active in [true, false] {
-            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-            (config.followers).push(listener.local_addr().unwrap().to_string());
-            let relay = Arc::new(Relay {
-                filter: Mutex::new(Box::new(move |_| is_active)),
-                messages: Mutex::default(),
-            });
-            relays.push(relay.clone());
-            let address = self.admin_address.clone();
-            tokio::spawn(async move {
-                while let Ok((stream, _)) = listener.accept().await {
-                    tokio::spawn(relay.clone().relay_link(stream, address.clone()));
-                }
-            });
-        }
+        let relays = [
+            Relay::start(&self.admin_address).await,
+            Relay::start(&self.admin_address).await,
+        ];
+        relays[1].set_filter(|_| false);
+        self.start_gateway_with(lineage, relays).await
+    }
+
+    pub async fn start_gateway_with(
+        &self,
+        lineage: Lineage,
+        relays: [Arc<Relay>; 2],
+    ) -> TestGateway {
+        let config = GatewayConfig {
+            followers: Vec::from_iter(relays.iter().map(|relay| relay.address.clone())),
+        };
         let resources = GatewayResources {
             anchor: self.anchor.clone(),
             lineage,
             is_devnet: true,
             peer_filter: Arc::new(AllowAllPeers),
-            read_boot_time: Arc::new(read_boot_time),
+            read_boot_time: self.read_boot_time.clone(),
         };
         let api_config = ApiConfig {
             public_raw_blocks: Some(false),
@@ -153,10 +197,10 @@ impl Fixture {
             url: format!("http://{}", listener.local_addr().unwrap()),
             ..self.follower.clone()
         };
-        tokio::spawn(gateway.api.clone().serve(listener));
         TestGateway {
             server,
-            relays: [relays[0].clone(), relays[1].clone()],
+            relays,
+            serving: tokio::spawn(gateway.api.clone().serve(listener)),
             later_lineage: tokio::spawn(async move { gateway.follow_chain().await }),
         }
     }
@@ -179,6 +223,10 @@ impl TestGateway {
     pub async fn wait_for_error(&self, cause: &str) {
         let has_cause = |error: &Value| error.as_str().is_some_and(|text| text.contains(cause));
         wait_until(async || has_cause(&self.get_follower(0).await["error"])).await;
+    }
+
+    pub async fn wait_until_active(&self, index: usize) {
+        wait_until(async || self.get_follower(index).await["is_active"] == true).await;
     }
 
     /// The standby has missed the tips so far, so it becomes usable with the next block.

@@ -37,7 +37,9 @@ fn overloaded_gateway_refuses_sockets_then_reads_then_submissions_and_sends_its_
         (0..100).for_each(|_| server.api.record_queue_delay(LONG_DELAY));
         socket.submit_transaction(&refused).await;
         let result = socket.receive_message("result").await;
-        assert_eq!(result["status"], "refused");
+        // It has not looked whether an earlier copy is final.
+        assert_eq!(result["status"], "unknown");
+        assert_eq!(result["error"]["code"], "overloaded");
         assert_eq!(result["error"]["details"]["retry_after_ms"], 1_000);
         let batch = encode_batch(std::slice::from_ref(&refused));
         let submission = server.build_post("/v1/transactions", batch);
@@ -92,7 +94,10 @@ fn sockets_get_receipts_and_a_recent_status_while_the_follower_lags() {
 fn late_refusal_reaches_the_socket_and_later_submissions_are_refused_until_then() {
     run_gateway_test(Rules::V5, async |mut fixture| {
         let gateway = fixture.start_ready_gateway().await;
-        let [first, later] = ["nobody", "noone"].map(|sender| sign_transfer(&fixture, sender));
+        let [first, later, finalized] =
+            ["nobody", "noone", "player0"].map(|sender| sign_transfer(&fixture, sender));
+        (fixture.follower).finalize_block(std::slice::from_ref(&finalized));
+        fixture.wait_for_gateway(&gateway).await;
         let (reply_sender, mut held_replies) = mpsc::unbounded_channel();
         gateway.relays[0].set_filter(move |message| {
             !matches!(message, FollowerMessage::Reply(_, Ok(Reply::Admissions(_))))
@@ -107,6 +112,12 @@ fn late_refusal_reaches_the_socket_and_later_submissions_are_refused_until_then(
             socket.receive_message("result").await["error"]["code"] == "overloaded"
         })
         .await;
+        socket.submit_transaction(&finalized).await;
+        assert_eq!(socket.receive_message("result").await["status"], "unknown");
+        let resend = gateway
+            .server
+            .build_post("/v1/transactions", encode_batch(&[finalized]));
+        assert_eq!(get_error(resend).await, "503 overloaded");
 
         // A block's rows arrive on the connection of the submission, and no socket needs them.
         gateway.relays[0].set_filter(move |message| {

@@ -379,8 +379,9 @@ fn forged_block_is_refused_and_another_follower_gives_the_true_receipt() {
                 Arc::make_mut(&mut proven.block.entries)[0].receipt.cpu_us += 1;
                 header.commitments =
                     meterchain_types::BodyCommitments::of_entries(Rules::V5, &proven.block.entries);
-                proven.proof = meterchain_types::ReceiptTree::build(&proven.block.entries)
-                    .prove_entries(vec![0]);
+                proven.proof =
+                    meterchain_types::ReceiptTree::build(Rules::V5, &proven.block.entries)
+                        .prove_entries(vec![0]);
                 // The follower even has the leader's key, and lacks only a quorum's votes.
                 let key = derive_devnet_key(header.producer.as_str());
                 let chain_id = *CHAIN_ID.lock();

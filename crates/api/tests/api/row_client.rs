@@ -26,8 +26,8 @@ pub fn encode_key(table: &str, (group, number): Key) -> Vec<u8> {
 }
 
 impl TestServer {
-    /// Moves the state into the store, which then has each block's writes, and deploys `scores`.
-    pub fn prepare_scores(&mut self) {
+    /// Moves the state into the store, which then has each block's writes.
+    pub fn move_state_to_store(&mut self) {
         let state = &self.chain.head.state;
         let entries = state.scan(&[], None, usize::MAX).unwrap();
         let empty = &self.empty_state;
@@ -35,6 +35,11 @@ impl TestServer {
         self.chain.head.state = (empty.with_commitment(state.get_commitment()).unwrap())
             .apply(writes.collect(), &WorkerPool::inline())
             .unwrap();
+    }
+
+    /// Calls [`Self::move_state_to_store`], and deploys `scores`.
+    pub fn prepare_scores(&mut self) {
+        self.move_state_to_store();
         self.deploy_tables(&[create_table("scores", "u32")], json!({}));
     }
 

@@ -90,6 +90,23 @@ fn lagging_node_admits_and_makes_no_refusal_from_its_state() {
 }
 
 #[test]
+fn response_that_becomes_stale_while_it_waits_has_no_refusal_from_the_state() {
+    run_test(async |mut server| {
+        let batch = ["player0", "nobody"].map(|sender| server.chain.sign_roll(sender));
+        let request = server.build_post("/v1/transactions?wait=final", encode_batch(&batch));
+        let response = tokio::spawn(request.send());
+        server.wait_until_pending(&batch[0]).await;
+        server.set_phase(SyncPhase::Lagging);
+        server.finalize_block(&batch[..1]);
+        let response = response.await.unwrap().unwrap();
+        assert_eq!(response.headers()["meterchain-stale"], "true");
+        let body: serde_json::Value =
+            serde_json::from_slice(&response.bytes().await.unwrap()).unwrap();
+        assert_eq!(body["results"][1]["error"]["code"], "not_ready");
+    });
+}
+
+#[test]
 fn admitted_transaction_gets_no_error_while_the_node_lags() {
     run_test(async |mut server| {
         server.set_phase(SyncPhase::Lagging);

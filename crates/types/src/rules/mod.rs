@@ -37,6 +37,9 @@ pub struct Rules {
     pub commitment: Commitment,
     /// Whether `receipts_hash` is the root of a [`ReceiptTree`](crate::ReceiptTree).
     pub has_receipt_tree: bool,
+    /// Whether that tree also covers all signed fields of each transaction, and the
+    /// [`EntryTotals`](crate::EntryTotals).
+    pub has_complete_receipt_tree: bool,
     /// The prices and limits of bytes, cold keys, compilation and rejections, if there are any.
     pub resources: Option<ResourceRules>,
     /// Whether a transaction may name a sponsor or an ABI fingerprint.
@@ -112,6 +115,7 @@ impl Rules {
         has_ordered_times: false,
         commitment: Commitment::Hashed,
         has_receipt_tree: false,
+        has_complete_receipt_tree: false,
         resources: None,
         has_transaction_options: false,
         has_idempotency_keys: false,
@@ -152,6 +156,7 @@ impl Rules {
         has_ordered_times: false,
         commitment: Commitment::Ordered,
         has_receipt_tree: false,
+        has_complete_receipt_tree: false,
         resources: Some(ResourceRules::V2),
         has_transaction_options: true,
         has_idempotency_keys: false,
@@ -250,6 +255,7 @@ impl Rules {
         version: 6,
         scheduled_calls: Some(ScheduleRules::V6),
         has_sponsored_settlements: true,
+        has_complete_receipt_tree: true,
         resources: Some(ResourceRules::V3),
         ..*Self::V5
     };

@@ -117,6 +117,7 @@ class Transaction:
     leading_calls: list[Call] = field(default_factory=list)
     passkey_count: int = 0
     has_invalid_assertion: bool = False
+    body_digest: bytes = b""
 
     @property
     def calls(self) -> list[Call]:
@@ -275,6 +276,7 @@ def read_draw_entry(reader: Reader) -> Transaction:
     reader.read_fixed(1)
     sender, call, expiry_slot = reader.read_name(), read_call(reader), reader.read_integer()
     terms = DrawTerms(reader.read_fixed(32).hex(), reader.read_fixed(32), reader.read_integer())
+    body_digest = hash_bytes(b"meterchain/transaction/v1", reader.get_bytes_since(start))
     if reader.read_count():
         raise FormatError(f"the transaction of format 4 at offset {start} has a signature")
     return Transaction(
@@ -290,6 +292,7 @@ def read_draw_entry(reader: Reader) -> Transaction:
         size_bytes=reader.offset - start,
         sponsor=None,
         draw=terms,
+        body_digest=body_digest,
     )
 
 
@@ -316,8 +319,9 @@ def read_signed_transaction(reader: Reader) -> Transaction:
         sponsor = reader.read_name() if reader.read_integer(1) else None
         for _ in range(call_count):
             reader.read_fixed(8 * reader.read_integer(1))  # ABI fingerprint
+    body_digest = hash_bytes(b"meterchain/transaction/v1", reader.get_bytes_since(start))
     if version < 3:
-        digest = hash_bytes(b"meterchain/transaction/v1", reader.get_bytes_since(start))
+        digest = body_digest
     authorizations = [read_authorization(reader) for _ in reader.read_count()]
     public_keys = [public_key for public_key, _ in authorizations]
     return Transaction(
@@ -337,6 +341,7 @@ def read_signed_transaction(reader: Reader) -> Transaction:
         leading_calls=leading_calls,
         passkey_count=sum(len(public_key) > 64 for public_key in public_keys),
         has_invalid_assertion=not all(is_valid for _, is_valid in authorizations),
+        body_digest=body_digest,
     )
 
 
@@ -520,12 +525,22 @@ def hash_receipt_tree(leaves: list[bytes]) -> bytes:
     return hashlib.sha256(b"\x01" + children).digest()
 
 
-def hash_receipts(protocol_version: int, receipts: list[tuple[bytes, bytes]]) -> bytes:
-    """Returns the `receipts_hash` of pairs of a transaction id and an encoded receipt."""
-    if protocol_version < 5 or not receipts:
-        return hashlib.sha256(b"".join(receipt for _, receipt in receipts)).digest()
-    top = hash_receipt_tree([transaction_id + receipt for transaction_id, receipt in receipts])
-    return hashlib.sha256(b"\x02" + len(receipts).to_bytes(4, "little") + top).digest()
+def hash_receipts(
+    protocol_version: int, entries: list[tuple[Transaction, Receipt]], receipts: list[bytes]
+) -> bytes:
+    """Returns the `receipts_hash` of `entries`, whose encoded receipts are `receipts`."""
+    if protocol_version < 5 or not entries:
+        return hash_bytes(*receipts)
+    prefixes, totals = [bytes.fromhex(transaction.id) for transaction, _ in entries], b""
+    if protocol_version >= 6:
+        prefixes = [transaction.body_digest for transaction, _ in entries]
+        charged_us = min(sum(receipt.charged_us for _, receipt in entries), 2**64 - 1)
+        has_system_call = any(transaction.contract == "system" for transaction, _ in entries)
+        totals = charged_us.to_bytes(8, "little") + bytes([has_system_call])
+    top = hash_receipt_tree(
+        [prefix + receipt for prefix, receipt in zip(prefixes, receipts, strict=True)]
+    )
+    return hash_bytes(b"\x02", len(entries).to_bytes(4, "little"), top, totals)
 
 
 def decode_final_block(data: bytes) -> Block:
@@ -541,11 +556,11 @@ def decode_final_block(data: bytes) -> Block:
         transactions_hash.update(reader.get_bytes_since(start))
         start = reader.offset
         entries.append((transaction, read_receipt(reader)))
-        receipts.append((bytes.fromhex(transaction.id), reader.get_bytes_since(start)))
+        receipts.append(reader.get_bytes_since(start))
     certificate = read_certificate(reader) if reader.read_integer(1) else None
     if reader.offset != len(data):
         raise FormatError(f"block {header.height} has {len(data) - reader.offset} trailing bytes")
-    receipts_hash = hash_receipts(header.protocol_version, receipts)
+    receipts_hash = hash_receipts(header.protocol_version, entries, receipts)
     body_hashes = ids_hash.digest() + transactions_hash.digest() + receipts_hash
     return Block(header, entries, body_hashes, certificate)
 

@@ -18,7 +18,7 @@ use crate::http::request_scope::RequestScope;
 use crate::queries::indexes::{is_index_complete, report_incomplete_index};
 
 /// A page ends early once its stored values exceed this size.
-const MAX_PAGE_BYTES: usize = 256 << 10;
+const MAX_PAGE_BYTES: usize = crate::link::MAX_SCAN_BYTES;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -145,7 +145,7 @@ pub async fn list_rows(
             _ => ScanOrder::Ascending,
         };
         // One entry more than the limit shows whether another page follows.
-        let entries = read_pinned!(scope, pinned, |state| state.scan_in_order(
+        let entries = read_pinned!(scope, pinned, |state| state.scan_page(
             order,
             &prefix,
             after.as_deref(),

@@ -11,7 +11,7 @@ use axum::response::Response;
 use base64::Engine;
 use base64::engine::{Simd, general_purpose};
 use meterchain_models::{
-    ReceiptDetail, SubmissionResults, TransactionResult, TransactionStatus, schema,
+    ErrorBody, ReceiptDetail, SubmissionResults, TransactionResult, TransactionStatus, schema,
 };
 use meterchain_types::{Refusal, SignedTransaction, TransactionId, decode};
 use serde::Deserialize;
@@ -291,14 +291,36 @@ pub async fn answer_submission(caller: Caller, uri: Uri, body: RequestBody) -> A
     if let Err(error) = set.decide_results(deadline).await {
         set.report_failed_search(&certified_ids, &error);
     }
-    let results = set.results;
+    let mut results = set.results;
+    // The node can have become stale since the admission, so the refusals and the headers share a sample.
+    let freshness = caller.context.source.get_head().get_freshness();
+    if freshness.stale {
+        results.iter_mut().for_each(withdraw_refusal_by_state);
+    }
     let has_refusal = (results.iter()).any(|result| result.status == TransactionStatus::Refused);
     let mut response =
         Payload::from_json(&SubmissionResults { results }).into_response(&caller.connection);
     if has_refusal {
         response.headers_mut().insert(REFUSAL_HEIGHT, height.into());
     }
+    response.extensions_mut().insert(freshness);
     Ok(response)
+}
+
+/// Replaces a refusal with `not_ready`, unless a stale node makes it too.
+fn withdraw_refusal_by_state(result: &mut TransactionResult) {
+    let depends_on_state = |error: &ErrorBody| match error.code.as_str() {
+        "mempool_full" | "not_ready" | "overloaded" | "sender_throttled" => false,
+        // A key that lacks authority has the same code, and names its account.
+        "invalid_signature" => error.details.get("account").is_some(),
+        "wrong_incarnation" => !error.retryable,
+        _ => result.id.is_some(),
+    };
+    if result.status == TransactionStatus::Refused
+        && result.error.as_ref().is_some_and(depends_on_state)
+    {
+        result.error = Some(*ApiError::from(Refusal::NotReady {}).body);
+    }
 }
 
 /// Returns a result for each item, and the transactions of the results that have an id.

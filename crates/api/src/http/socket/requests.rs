@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use super::channel::Channel;
 use crate::delivery::Inbox;
 use crate::error::{ApiError, ApiResult};
+use crate::http::consistency::MIN_HEIGHT;
 use crate::http::dispatch::Dispatcher;
 use crate::limits::{Lease, Resource};
 use crate::payload::append_json;
@@ -49,7 +50,12 @@ impl Requests {
     }
 
     /// Signals `inbox` when the response can be queued. The dispatcher charges the request.
-    pub fn start_request(&mut self, inbox: &Arc<Inbox>, message: SocketRequest) -> ApiResult<()> {
+    pub fn start_request(
+        &mut self,
+        inbox: &Arc<Inbox>,
+        message: SocketRequest,
+        min_height: u64,
+    ) -> ApiResult<()> {
         let (dispatcher, responses) = (self.dispatcher.clone(), self.responses.clone());
         // A page on another origin can open a socket there, but must read nothing else.
         if dispatcher.connection.is_admin {
@@ -64,6 +70,7 @@ impl Requests {
             None => Method::GET,
         };
         let request = (Request::builder().method(method).uri(&message.path))
+            .header(MIN_HEIGHT, min_height)
             .body(Body::from(message.body.unwrap_or_default()))
             .ok()
             .filter(|_| message.path.starts_with("/v1/"))

@@ -69,31 +69,26 @@ impl Session {
             return Ok(());
         }
         let charge = self.caller.charge_requests(transactions.len());
-        let allows_lookups = charge.is_ok();
-        // A lookup would cost as much as the submission.
-        if let Err(error) = self
-            .caller
-            .context
-            .load_shedder
-            .admit_work(Work::Submission)
-        {
-            for transaction in &transactions {
-                (self.caller.context.record_refusal)(&error.body.code);
-                let result = create_refused_result(Some(transaction.id()), error.clone());
-                self.channel.queue_message(&ServerMessage::Result(result));
-            }
-            return Ok(());
-        }
-        if let Err(error) = charge.and_then(|()| check_submissions_allowed(&self.caller)) {
-            let head = self.caller.context.source.get_head();
+        let context = &self.caller.context;
+        let outcome = (charge.and_then(|()| context.load_shedder.admit_work(Work::Submission)))
+            // A lookup would cost as much as the submission.
+            .map_err(|error| (error, false))
+            .and_then(|()| check_submissions_allowed(&self.caller).map_err(|error| (error, true)));
+        if let Err((error, allows_lookups)) = outcome {
+            let head = context.source.get_head();
             for id in transactions.iter().map(SignedTransaction::id) {
+                let is_decided = may_be_decided(context, &head.chain_state, &id);
+                if is_decided && allows_lookups {
+                    self.tracker.watch_transaction(id, false);
+                    continue;
+                }
                 let mut result = create_refused_result(Some(id), error.clone());
-                if may_be_decided(&self.caller.context, &head.chain_state, &id) {
-                    if allows_lookups {
-                        self.tracker.watch_transaction(id, false);
-                        continue;
-                    }
+                // Only its follower could tell a gateway that no earlier copy is final.
+                if is_decided || context.gateway.is_some() {
                     result.status = TransactionStatus::Unknown;
+                }
+                if context.gateway.is_some() && error.is_overloaded() {
+                    (context.record_refusal)(&error.body.code);
                 }
                 self.channel.queue_message(&ServerMessage::Result(result));
             }
@@ -144,7 +139,8 @@ impl Session {
                 return Ok(is_repeated);
             }
             Ok(ClientMessage::Request(request)) => {
-                self.requests.start_request(&self.tracker.inbox, request)?;
+                let min_height = self.required_height.max(self.sent_height);
+                (self.requests).start_request(&self.tracker.inbox, request, min_height)?;
                 return Ok(false);
             }
             Ok(ClientMessage::Watch { ids }) => {
