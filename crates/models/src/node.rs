@@ -26,8 +26,11 @@ pub struct NodeStatus {
     /// The version of the rules for the next block. Release 0.4.0 omits it.
     #[serde(default)]
     pub protocol_version: u32,
-    /// The oldest block that the node stores.
+    /// The height from which the node has every block.
     pub first_height: u64,
+    /// The blocks below `first_height` that it also has, in ascending order. It is omitted if empty.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_ranges: Vec<HeightRange>,
     /// The height of the latest final block.
     pub final_height: u64,
     /// Its slot.
@@ -215,4 +218,13 @@ impl std::ops::Deref for ChainParameters {
     fn deref(&self) -> &Parameters {
         &self.epoch
     }
+}
+
+/// Consecutive blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HeightRange {
+    /// The height of the first.
+    pub from_height: u64,
+    /// The height of the last.
+    pub to_height: u64,
 }

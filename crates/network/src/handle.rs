@@ -20,10 +20,13 @@ use crate::relay::{MAX_TRANSACTION_BATCH_BYTES, ParentCommand, follow_parents, m
 use crate::server::accept_connections;
 use crate::shared::{NetworkState, VIOLATION_SUSPENSION_TICKS};
 use crate::survey::survey_peers;
-use crate::sync::{SyncState, deliver_blocks, fetch_earlier_blocks, relay_newest_blocks};
+use crate::sync::{
+    HistorySurvey, SyncState, deliver_blocks, fetch_earlier_blocks, relay_newest_blocks,
+    survey_histories,
+};
 use crate::{
-    BranchConflict, Host, LineageOffer, LocalStatus, NetworkConfig, NetworkStatus, PrunedPeer,
-    Runtime, StartError,
+    BranchConflict, Host, LineageOffer, LocalStatus, NetworkConfig, NetworkStatus, Runtime,
+    StartError,
 };
 
 /// The running network layer. Only the async methods wait for a peer.
@@ -145,16 +148,26 @@ impl Network {
         survey_peers(context, &self.shared, window).await;
     }
 
-    /// Sends the blocks of `heights`, which precede the node's first, in order until `sender` is closed.
-    /// They are verified except for their branch, and the last batch can go beyond `heights`. It fails
-    /// if every reachable peer has pruned the next one.
+    /// Asks the known peers which blocks they serve, until one has all of `missing_heights`.
+    pub async fn survey_histories(
+        &self,
+        context: &impl Runtime,
+        missing_heights: Range<u64>,
+    ) -> HistorySurvey {
+        survey_histories(context, &self.shared, missing_heights).await
+    }
+
+    /// Sends the blocks of `heights`, which precede the node's latest range, in order until `sender` is
+    /// closed or no reachable peer supplies the next one. They are verified except for their branch, and
+    /// the last batch can go beyond `heights`.
     pub async fn fetch_earlier_blocks(
         &self,
         context: impl Runtime,
+        survey: HistorySurvey,
         heights: Range<u64>,
         sender: mpsc::Sender<Vec<FinalBlock>>,
-    ) -> Result<(), PrunedPeer> {
-        fetch_earlier_blocks(context, self.shared.clone(), heights, sender).await
+    ) {
+        fetch_earlier_blocks(context, self.shared.clone(), survey, heights, sender).await;
     }
 
     /// Returns the recoveries on the node's branch.

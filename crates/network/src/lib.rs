@@ -35,5 +35,5 @@ pub use lineage_offer::LineageOffer;
 pub use runtime::Runtime;
 pub use seed_query::{SeedAnswer, query_seeds};
 pub use status::{NetworkStatus, SnapshotProgress, SyncProgress};
-pub use sync::SyncStatus;
+pub use sync::{HistorySurvey, SyncStatus};
 pub use verifier::BranchConflict;

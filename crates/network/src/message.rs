@@ -8,6 +8,7 @@ use meterchain_types::{
     decode, encode, get_encoded_length, read_extended, write_extended,
 };
 use std::io::{self, Read, Write};
+use std::ops::Range;
 use std::sync::Arc;
 
 /// The size of a frame's length prefix.
@@ -96,7 +97,7 @@ pub struct Referral {
 pub struct PeerStatus {
     /// The highest final header that the sender knows; `None` at genesis.
     pub certified: Option<CertifiedHeader>,
-    /// The lowest height that the sender can serve.
+    /// The height from which the sender can serve every block.
     pub first_height: u64,
     /// The highest height that the sender can serve.
     pub stored_height: u64,
@@ -208,6 +209,10 @@ pub enum Message {
     OpenShortcut,
     /// Follows the handshake's `Pong` if the accepting node has the higher incarnation, and proves it.
     Lineage(Arc<SignedLineage>),
+    /// Requests the ranges that the peer serves below [`PeerStatus::first_height`].
+    GetEarlierRanges,
+    /// The response to `GetEarlierRanges`. Each range ends with a certificate.
+    EarlierRanges(Vec<Range<u64>>),
 }
 
 impl Message {

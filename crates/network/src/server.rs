@@ -14,7 +14,7 @@ use crate::peer::{HANDSHAKE_TIMEOUT, MAX_ROUND_TRIP, Peer};
 use crate::relay::serve_child;
 use crate::runtime::{Runtime, run_blocking, run_with_timeout};
 use crate::shared::NetworkState;
-use crate::sync::{ServingQueue, read_range};
+use crate::sync::{MAX_EARLIER_RANGES, ServingQueue, read_range};
 use crate::{Host, SyncStatus};
 
 const MAX_REQUEST_BYTES: usize = 1 << 10;
@@ -110,6 +110,7 @@ impl<H: Host> Server<H> {
                 }
                 Message::OpenShortcut => shared.tree.lock().add_inbound_shortcut(),
                 Message::GetBlocks { .. }
+                | Message::GetEarlierRanges
                 | Message::GetSnapshotManifest
                 | Message::GetSnapshotPart { .. }
                     if !shared.serves_history() =>
@@ -214,6 +215,19 @@ impl<H: Host> Server<H> {
                     .ok()?
                 };
                 queue.send_response(context, source, writer, reading).await
+            }
+            Message::GetEarlierRanges => {
+                let history = self.shared.history.clone();
+                let reading = async {
+                    let listing = move || history.list_certified_earlier_heights();
+                    let mut ranges = run_blocking(context, listing).await.ok()?.ok()?;
+                    ranges.truncate(MAX_EARLIER_RANGES);
+                    Some(Message::EarlierRanges(ranges).to_frame())
+                };
+                (self
+                    .recent_queue
+                    .send_response(context, source, writer, reading))
+                .await
             }
             Message::GetSnapshotManifest => {
                 // The host may take seconds to write the snapshot, so this is outside the queue.

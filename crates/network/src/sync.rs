@@ -15,7 +15,8 @@ mod snapshot_choice;
 mod sources;
 mod state;
 
-pub(crate) use backfill::fetch_earlier_blocks;
+pub use backfill::HistorySurvey;
+pub(crate) use backfill::{MAX_EARLIER_RANGES, fetch_earlier_blocks, survey_histories};
 pub(crate) use delivery::deliver_blocks;
 pub(crate) use relaying::relay_newest_blocks;
 pub(crate) use serving::{ServingQueue, read_range};

@@ -9,6 +9,7 @@
 //!
 //! [`Node`] runs on any Commonware runtime; the crate `server` gives it real sockets, disks and clocks.
 
+mod backfill;
 mod cancellation;
 mod committer;
 mod config;
@@ -40,6 +41,7 @@ mod timer;
 pub mod wire;
 mod wiring;
 
+pub use backfill::PeerBackfill;
 pub use config::{
     DEVNET_NETWORK_KEY_NAME, NETWORK_KEY_FILE, NodeConfig, ProducerConfig, RelayConfig,
     StorageConfig,

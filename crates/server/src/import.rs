@@ -4,8 +4,10 @@ use anyhow::ensure;
 use meterchain_chain::{Chain, ChainState};
 use meterchain_node::{FinalBlockApplier, recover_final_state};
 use meterchain_platform::WorkerPool;
-use meterchain_storage::{HistoryStore, StateStore};
-use meterchain_types::{FinalBlock, Genesis, SignedHeader, get_encoded_length};
+use meterchain_storage::{BlockInserter, HistoryStore, StateStore, TrustAnchor};
+use meterchain_types::{FinalBlock, Genesis, Hash, SignedHeader, get_encoded_length};
+
+use crate::archive::is_signed;
 
 /// Imported blocks are synced once they reach this size.
 const BATCH_BYTES: usize = 16 << 20;
@@ -32,6 +34,59 @@ pub struct BlockImporter {
     certified: (ChainState, usize),
     batch: Vec<FinalBlock>,
     batch_bytes: usize,
+    earlier_blocks: EarlierBlocks,
+}
+
+/// Fills the gaps below the final height. No state precedes those blocks, so they are not replayed.
+struct EarlierBlocks {
+    anchor: TrustAnchor,
+    inserter: BlockInserter,
+    /// The missing blocks since the last certificate.
+    uncertified_blocks: Vec<FinalBlock>,
+    last_id: Option<Hash>,
+    inserted_count: u64,
+}
+
+impl EarlierBlocks {
+    fn import_block(&mut self, history: &HistoryStore, block: FinalBlock) -> anyhow::Result<()> {
+        let (header, is_certified) = (block.block.header.clone(), block.certificate.is_some());
+        let (height, stored) = (header.height, history.read_header(header.height)?);
+        ensure!(
+            stored
+                .as_ref()
+                .is_none_or(|stored| stored.id() == header.id()),
+            "the node has a different block at height {height}"
+        );
+        ensure!(
+            self.last_id.replace(header.id()) == Some(header.parent_id)
+                || self.uncertified_blocks.is_empty(),
+            "block {height} is not the child of the preceding block"
+        );
+        let is_stored = stored.is_some();
+        if !is_stored && history.has_room_for_earlier_blocks() {
+            // Nobody signs the genesis block, so only its child proves it.
+            let is_signed = match height {
+                0 => !is_certified,
+                _ => is_signed(history, &self.anchor, &header, block.certificate.as_ref()),
+            };
+            ensure!(
+                is_signed
+                    && (is_certified || header.next_epoch.is_none() || height == 0)
+                    && !history.get_lineage().excludes_header(&header)
+                    && block.block.has_matching_body(),
+                "block {height} does not verify"
+            );
+            self.uncertified_blocks.push(block);
+        } else if !is_stored {
+            self.uncertified_blocks.clear();
+        }
+        if is_certified || is_stored {
+            for block in self.uncertified_blocks.drain(..) {
+                self.inserted_count += u64::from(self.inserter.insert_block(&block, None)?);
+            }
+        }
+        Ok(())
+    }
 }
 
 impl BlockImporter {
@@ -42,11 +97,19 @@ impl BlockImporter {
         history: HistoryStore,
         state_store: StateStore,
     ) -> anyhow::Result<Self> {
+        let anchor = TrustAnchor::new(chain.id(), genesis);
         let chain = chain.with_lineage(history.get_lineage());
         let head = recover_final_state(&chain, genesis, &history, &state_store)?;
         Ok(Self {
             certified: (head.clone(), 0),
             applier: FinalBlockApplier::new(chain, state_store, head),
+            earlier_blocks: EarlierBlocks {
+                anchor,
+                inserter: BlockInserter::new(&history),
+                uncertified_blocks: Vec::new(),
+                last_id: None,
+                inserted_count: 0,
+            },
             history,
             batch: Vec::new(),
             batch_bytes: 0,
@@ -60,20 +123,20 @@ impl BlockImporter {
 
     /// Returns whether a certificate covers every replayed block.
     pub fn is_certified(&self) -> bool {
-        self.certified.1 == self.batch.len()
+        self.certified.1 == self.batch.len() && self.earlier_blocks.uncertified_blocks.is_empty()
     }
 
-    /// Replays the next block, or skips one that the node has already.
+    /// Returns how many blocks have filled gaps below the final height.
+    pub fn count_earlier_blocks(&self) -> u64 {
+        self.earlier_blocks.inserted_count
+    }
+
+    /// Replays the next block, adds an earlier one that the node lacks, or skips one that it has.
     pub fn import_block(&mut self, block: FinalBlock) -> anyhow::Result<()> {
         let (height, next_height) = (block.block.header.height, self.get_height() + 1);
         if height < next_height {
-            self.store_certified_blocks()?;
-            let stored = self.history.read_header(height)?;
-            ensure!(
-                stored.is_none_or(|stored| stored.id() == block.block.id()),
-                "the node has a different block at height {height}"
-            );
-            return Ok(());
+            self.store_replayed_blocks()?;
+            return self.earlier_blocks.import_block(&self.history, block);
         }
         ensure!(
             height == next_height,
@@ -99,12 +162,18 @@ impl BlockImporter {
     pub fn finish(mut self) -> anyhow::Result<SignedHeader> {
         self.store_certified_blocks()?;
         self.applier.write_checkpoint()?;
+        self.history.join_earlier_blocks(None)?;
         self.maintain_history()?;
         Ok(SignedHeader::clone(&self.certified.0.header))
     }
 
     /// Syncs the blocks that a certificate covers.
     pub fn store_certified_blocks(&mut self) -> anyhow::Result<()> {
+        self.earlier_blocks.inserter.commit_pack()?;
+        self.store_replayed_blocks()
+    }
+
+    fn store_replayed_blocks(&mut self) -> anyhow::Result<()> {
         let (state, block_count) = &mut self.certified;
         if *block_count > 0 {
             self.history.append_final(&self.batch[..*block_count])?;

@@ -215,16 +215,14 @@ async fn serve_node(
     let final_height = node.final_state().header.height;
     let listener = ConfirmingListener::new(api.clone(), directory.get_path(), final_height)?;
     repairer.start_thread()?;
-    if config.get_retention_bytes().is_none() {
-        let backfiller = archive::Backfiller {
-            context: context.child("backfill"),
-            runtime: tokio::runtime::Handle::current(),
-            network: node.network.clone(),
-            history: history.clone(),
-            api: api.clone(),
-        };
-        backfiller.start_thread(!config.relay.seeds.is_empty())?;
-    }
+    let backfiller = archive::Backfiller {
+        context: context.child("backfill"),
+        runtime: tokio::runtime::Handle::current(),
+        network: node.network.clone(),
+        history: history.clone(),
+        api: api.clone(),
+    };
+    backfiller.start_thread(!config.relay.seeds.is_empty())?;
     archive::start_threads(&config, &history, &node.snapshots, &api, anchor)?;
     let api_listener = TcpListener::bind(config.api_address)
         .await

@@ -10,8 +10,9 @@ mod trust_anchor;
 
 pub use file_system::{DiskFileSystem, FileSystem, MemoryFileSystem};
 pub use history::{
-    ArchivedBranch, BlockTotals, FinalityCheck, HistoryConfig, HistoryCursor, HistoryFilter,
-    HistoryPage, HistoryStore, InvalidCursor, StoredTransaction, TopicSource,
+    ArchivedBranch, BlockInserter, BlockTotals, FinalityCheck, HistoryConfig, HistoryCursor,
+    HistoryFilter, HistoryPage, HistoryStore, InvalidCursor, StoredTransaction, TopicSource,
+    intersect_ranges,
 };
 pub use lineage::{InvalidLineage, OperatorKeys, SignedLineage};
 pub use meterchain_state::PastState;

@@ -1,5 +1,7 @@
 # A producer votes from a snapshot, and fetches its history backwards
 
+The [history is now a set of ranges](../storage/history-as-ranges.md), and is fetched upwards.
+
 ## The problem
 
 A producer keeps every block, so an emptied one replayed from genesis before it voted. With `f` others dead, the chain halted for that long:

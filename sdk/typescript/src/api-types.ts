@@ -697,6 +697,19 @@ export interface components {
        */
       first_height: number;
     };
+    /** @description Consecutive blocks. */
+    HeightRange: {
+      /**
+       * Format: uint64
+       * @description The height of the first.
+       */
+      from_height: number;
+      /**
+       * Format: uint64
+       * @description The height of the last.
+       */
+      to_height: number;
+    };
     /** @description Bytes in hex. */
     Hex: string;
     /** @description A receipt with the payer's usage after it. */
@@ -776,6 +789,8 @@ export interface components {
       age_ms: number;
       /** @description The id that signatures cover. */
       chain_id: components["schemas"]["Hash"];
+      /** @description The blocks below `first_height` that it also has, in ascending order. It is omitted if empty. */
+      earlier_ranges?: components["schemas"]["HeightRange"][];
       /** @description Its id. */
       final_block_id: components["schemas"]["Hash"];
       /**
@@ -790,7 +805,7 @@ export interface components {
       final_slot: number;
       /**
        * Format: uint64
-       * @description The oldest block that the node stores.
+       * @description The height from which the node has every block.
        */
       first_height: number;
       /** @description Only on a gateway: its followers, in the order of its configuration. */

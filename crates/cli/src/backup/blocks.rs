@@ -35,7 +35,7 @@ pub enum BlocksCommand {
         /// The node's TOML configuration
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
-        /// The files, in any order. Blocks that the node has already are skipped
+        /// The files, in any order. Blocks that the node has already are skipped, and earlier ones fill its gaps
         #[arg(required_unless_present = "from_archive", value_name = "FILE")]
         files: Vec<PathBuf>,
         /// Reads the configuration's archive instead of files
@@ -186,8 +186,9 @@ fn import_blocks(
             (file.import_blocks(&mut importer, &lineage))
                 .with_context(|| format!("cannot import {}", file.path.display()))?;
         }
+        let earlier_count = importer.count_earlier_blocks();
         let header = importer.finish()?;
-        (None, header.height - initial_height, header)
+        (None, earlier_count + header.height - initial_height, header)
     };
     let (height, state_root) = (header.height, header.state_root);
     let snapshot_text = snapshot_height.map_or_else(String::new, |height| {

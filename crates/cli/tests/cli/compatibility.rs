@@ -4,15 +4,18 @@
 //! `scripts/create-compatibility-archive` made each archive in `tests/data/`.
 
 use std::process::Command;
+use std::sync::Arc;
 
 use meterchain_archive::ArchiveConfig;
 use meterchain_crypto::derive_devnet_key;
 use meterchain_node::wire::{BlockMessage, ChunkSigner, StreamPosition, encode_message};
+use meterchain_storage::frame_file::{FrameFormat, FrameReader, FrameWriter};
 use meterchain_testkit::assert_golden;
-use meterchain_types::{BlockContext, Hash, PROTOCOL_VERSION};
-use serde_json::Value;
+use meterchain_types::{BlockContext, FinalBlock, Hash, PROTOCOL_VERSION, decode, encode};
+use serde_json::{Value, json};
 
-use crate::support::{TestDevnet, Workspace, wait_until};
+use crate::archive_restore::start_node;
+use crate::support::{TestDevnet, Workspace, get_json, wait_until};
 
 const FORMAT_VERSIONS: [u32; 5] = [1, 2, 3, 4, 5];
 
@@ -51,6 +54,65 @@ fn archived_data_directory_opens_and_replays() {
         let report = devnet.run_json("verify --devnet net --timeout 180");
         assert!(report["transaction_count"].as_u64() > Some(100), "{report}");
     }
+}
+
+#[test]
+fn blocks_below_the_gap_of_format_5_are_served_passed_on_and_joined() {
+    let workspace = extract_archive(5);
+    std::fs::remove_dir_all(workspace.get_path("net")).unwrap();
+    std::fs::rename(workspace.get_path("gap"), workspace.get_path("net")).unwrap();
+    let expected: Value = serde_json::from_str(&workspace.read_file("gap-block.json")).unwrap();
+    let devnet = TestDevnet::from_workspace(workspace);
+    let get_ranges = |name| {
+        let status = devnet.get_json(name, "/v1/status");
+        json!([status["earlier_ranges"], status["first_height"]])
+    };
+    let ranges_with_gap = json!([[{ "from_height": 0, "to_height": 255 }], 600]);
+
+    // A budget must not discard them.
+    devnet.edit_config("p0", |config| {
+        config.storage.retention_bytes = Some(1 << 30)
+    });
+    start_node(&devnet, "p0");
+    assert_eq!(get_ranges("p0"), ranges_with_gap);
+    let url = devnet.get_url("p0");
+    assert_contains(&devnet.get_json("p0", "/v1/blocks/100"), &expected);
+    let error = get_json(&url, "/v1/blocks/256").unwrap_err();
+    assert_eq!(error.code(), Some("history_unavailable"));
+    devnet.run_json(&format!(
+        "blocks export --url {url} --to-height 255 --output early.blocks"
+    ));
+
+    start_node(&devnet, "p1");
+    wait_until("p1 has the blocks of p0", || {
+        get_ranges("p1") == ranges_with_gap
+    });
+    devnet.run_verb("kill p0");
+    check_changed_certificates_are_refused(&devnet);
+    let import = devnet.run_json("blocks import --config net/nodes/p0/config.toml gap.blocks");
+    assert_eq!(import["imported_count"], 600 - 256);
+    start_node(&devnet, "p0");
+    assert_eq!(get_ranges("p0"), json!([null, 0]));
+    wait_until("p1 has every block", || {
+        get_ranges("p1") == json!([null, 0])
+    });
+}
+
+fn check_changed_certificates_are_refused(workspace: &Workspace) {
+    let open_file = |name| std::fs::File::open(workspace.get_path(name)).unwrap();
+    let frames = FrameReader::new(Arc::new(open_file("gap.blocks")), FrameFormat::Blocks).unwrap();
+    let file = std::fs::File::create(workspace.get_path("changed.blocks")).unwrap();
+    let mut writer = FrameWriter::new(Arc::new(file), FrameFormat::Blocks).unwrap();
+    for index in 0..10 {
+        let mut block: FinalBlock = decode(&frames.read_frame(index).unwrap()).unwrap();
+        if let Some(certificate) = &mut block.certificate {
+            certificate.signatures[0].1.0[0] ^= 1;
+        }
+        writer.append_frame(&encode(&block)).unwrap();
+    }
+    writer.finish().unwrap();
+    (workspace.run_command("blocks import --config net/nodes/p0/config.toml changed.blocks"))
+        .expect_failure("does not verify");
 }
 
 #[test]

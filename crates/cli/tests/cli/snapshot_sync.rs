@@ -242,11 +242,7 @@ fn producer_starts_from_a_snapshot_and_fetches_its_history_once_a_peer_has_it() 
     // No reachable peer has the first blocks.
     devnet.run_verb("partition p0");
     devnet.run_verb("start s0");
-    wait_for_log(
-        &devnet,
-        "s0",
-        "no reachable peer has those before its first",
-    );
+    wait_for_log(&devnet, "s0", "no reachable peer has these");
     devnet.run_verb("kill s0");
     devnet.run_verb("heal");
     devnet.run_verb("start s0");

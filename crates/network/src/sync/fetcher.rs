@@ -1,7 +1,7 @@
 //! Fetches and verifies block ranges from several peers at once, so that one honest peer is enough.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,6 +57,8 @@ type OperationFuture<E> = Abortable<BoxFuture<'static, (u64, OperationResult<E>)
 /// The connections and the fetched ranges of one catch-up or backfill.
 pub(super) struct RangeFetcher<E: Runtime> {
     pub schedule: Schedule,
+    /// What peers serve below their latest range, by address.
+    pub earlier_ranges: BTreeMap<String, Vec<Range<u64>>>,
     context: Arc<E>,
     shared: Arc<NetworkState>,
     verifier: Arc<FinalityVerifier>,
@@ -88,6 +90,7 @@ impl<E: Runtime> RangeFetcher<E> {
     ) -> Self {
         Self {
             schedule: Schedule::new(max_request_count),
+            earlier_ranges: BTreeMap::new(),
             tick_timer: context.sleep(FETCH_TICK).boxed(),
             context: Arc::new(context),
             shared,
@@ -229,12 +232,26 @@ impl<E: Runtime> RangeFetcher<E> {
     /// there was one. Peers that lack that block are disconnected.
     fn request_range(&mut self, range: RangeInclusive<u64>) -> bool {
         let (first_height, last_height) = range.into_inner();
-        self.idle_peers.retain(|Peer { status, .. }| {
-            if status.first_height > first_height {
-                let first_height = status.first_height;
+        let find_stored_height = |Peer {
+                                      address, status, ..
+                                  }: &Peer<E>| {
+            let latest = status.first_height..status.stored_height.saturating_add(1);
+            (self
+                .earlier_ranges
+                .get(address)
+                .into_iter()
+                .flatten()
+                .chain([&latest]))
+            .find(|heights| heights.contains(&first_height))
+            .map(|heights| heights.end.saturating_sub(1))
+        };
+        self.idle_peers.retain(|peer| {
+            let has_block = find_stored_height(peer).is_some();
+            if !has_block && peer.status.first_height > first_height {
+                let first_height = peer.status.first_height;
                 self.sources.record_pruned_peer(PrunedPeer { first_height });
             }
-            (status.first_height..=status.stored_height).contains(&first_height)
+            has_block
         });
         let is_asked = |peer: &Peer<E>| {
             (self.list_requests_for(first_height)).any(|(_, other)| other.address == peer.address)
@@ -247,7 +264,8 @@ impl<E: Runtime> RangeFetcher<E> {
         };
         let peer = self.idle_peers.remove(index);
         let request = RangeRequest {
-            heights: first_height..=last_height.min(peer.status.stored_height),
+            heights: first_height
+                ..=last_height.min(find_stored_height(&peer).unwrap_or(first_height)),
             is_long_run: self.long_run.is_some_and(|(height, round)| {
                 height == first_height && round <= self.sources.get_round_count()
             }),

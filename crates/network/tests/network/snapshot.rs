@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use commonware_runtime::{Clock, Supervisor};
-use meterchain_network::{PrunedPeer, SnapshotPolicy};
+use meterchain_network::SnapshotPolicy;
 use meterchain_types::FinalBlock;
 
 use crate::cluster::{Cluster, get_address, run_simulation};
@@ -164,11 +164,8 @@ fn producer_takes_a_snapshot_only_if_its_replay_is_slow() {
     }
 }
 
-/// Returns the blocks that the last node gets for `heights`, and the result.
-async fn fetch_earlier_blocks(
-    cluster: &Cluster,
-    heights: Range<u64>,
-) -> (Vec<FinalBlock>, Result<(), PrunedPeer>) {
+/// Returns the blocks that the last node gets for `heights`, and the first height that a peer offers.
+async fn fetch_earlier_blocks(cluster: &Cluster, heights: Range<u64>) -> (Vec<FinalBlock>, u64) {
     let (sender, mut batches) = tokio::sync::mpsc::channel(1);
     let collect_blocks = async {
         let mut blocks = Vec::new();
@@ -179,8 +176,11 @@ async fn fetch_earlier_blocks(
     };
     let network = cluster.get_last_node().host.get_network();
     network.record_genesis_epoch(cluster.chain.lock().genesis_epoch.clone());
-    let fetching = network.fetch_earlier_blocks(cluster.context.child("backfill"), heights, sender);
-    futures::join!(collect_blocks, fetching)
+    let context = cluster.context.child("backfill");
+    let survey = network.survey_histories(&context, heights.clone()).await;
+    let first_height = survey.list_ranges()[0].start;
+    let fetching = network.fetch_earlier_blocks(context, survey, heights, sender);
+    (futures::join!(collect_blocks, fetching).0, first_height)
 }
 
 #[test]
@@ -196,10 +196,7 @@ fn earlier_blocks_arrive_while_one_honest_peer_has_them() {
             .unwrap()
             .unwrap();
         let (blocks, result) = fetch_earlier_blocks(&cluster, 1..100).await;
-        assert_eq!(
-            (blocks, result),
-            (Vec::new(), Err(PrunedPeer { first_height }))
-        );
+        assert_eq!((blocks, result), (Vec::new(), first_height));
 
         cluster.add_producers(1).await;
         cluster.seed_addresses.push(get_address(2).to_string());
@@ -209,7 +206,7 @@ fn earlier_blocks_arrive_while_one_honest_peer_has_them() {
         }
         cluster.add_producers(1).await;
         let (blocks, result) = fetch_earlier_blocks(&cluster, 1..300).await;
-        assert_eq!(result, Ok(()));
+        assert_eq!(result, 0);
         assert!(blocks[..299] == cluster.chain.lock().get_range(1, 299));
     });
 }

@@ -122,7 +122,7 @@ pub(crate) fn start_threads(
 }
 
 /// Returns whether the producers of its epoch have signed `header` and `certificate`.
-fn is_signed(
+pub(crate) fn is_signed(
     history: &HistoryStore,
     anchor: &TrustAnchor,
     header: &SignedHeader,

@@ -59,7 +59,7 @@ impl HistoryStore {
         let (catalog, heights) = (self.get_catalog(), self.get_pack_heights(height));
         let report_difference =
             |height| HistoryError::Archive(format!("it has no copy of this node's block {height}"));
-        if catalog.packs.heights.contains(&height) {
+        if (catalog.find_packs(height)).is_some_and(|packs| packs.heights.end >= heights.end) {
             let local = self.open_local_pack(height)?;
             let copy =
                 link.open_matching_pack(&heights, local.read_last_id()?, ReadPattern::Sequential)?;
@@ -72,8 +72,13 @@ impl HistoryStore {
         let (copy, _) = self.open_pack_for_scan(link, height)?;
         let end_height = heights.end.min(catalog.get_heights().end);
         for height in height..end_height {
-            let local = self.read_logged_block(height)?.map(|local| local.block);
-            if local != Some(copy.read_block(height)?.block) {
+            let local = match self.read_logged_block(height)? {
+                None => self
+                    .without_archive()
+                    .read_pack(height, |pack| pack.read_block(height))?,
+                block => block,
+            };
+            if local.map(|local| local.block) != Some(copy.read_block(height)?.block) {
                 return Err(report_difference(height));
             }
         }

@@ -52,9 +52,14 @@ impl HistoryStore {
                 .copied()
         };
         while let Some(height) = find_damaged_height(min_height) {
-            if self.get_catalog().packs.heights.contains(&height)
-                && let Err(error) = self.secure_pack(link, height, true)
-            {
+            let result = match self.get_catalog().find_packs(height) {
+                Some(packs) if packs.heights.end >= self.get_pack_heights(height).end => {
+                    self.secure_pack(link, height, true)
+                }
+                Some(_) => self.repair_local_pack(link, height).map(drop),
+                None => Ok(()),
+            };
+            if let Err(error) = result {
                 first_error.get_or_insert(error);
                 min_height = height + 1;
                 continue;
@@ -66,6 +71,21 @@ impl HistoryStore {
     }
 
     fn remove_archived_pack(&self, link: &ArchiveLink) -> std::result::Result<bool, LocalFault> {
+        let detached_removal = match self.compute_excess_bytes()? {
+            0 => Ok(false),
+            _ => self.remove_archived_detached_pack(link),
+        };
+        if matches!(detached_removal, Ok(true)) || self.remove_archived_latest_pack(link)? {
+            return Ok(true);
+        }
+        Ok(detached_removal?)
+    }
+
+    /// Removes the oldest pack of the latest range, if that is due.
+    fn remove_archived_latest_pack(
+        &self,
+        link: &ArchiveLink,
+    ) -> std::result::Result<bool, LocalFault> {
         let height = self.get_catalog().packs.heights.start;
         let end_height = self.get_pack_heights(height).end;
         let remove_pack = || -> Result<bool> {
@@ -74,7 +94,6 @@ impl HistoryStore {
             }
             // The copy is verified again before the removal, which can be days after the upload.
             self.secure_pack(link, height, true)?;
-            (link.uploaded_height).fetch_max(end_height, Ordering::Relaxed);
             // Without the digests, the first search verifies the copy's indexes.
             (self.open_local_pack(height))
                 .and_then(|pack| self.record_local_indexes(&pack))
@@ -100,19 +119,32 @@ impl HistoryStore {
     }
 
     fn upload_next_pack(&self, link: &ArchiveLink) -> Result<bool> {
-        let heights = self.get_catalog().packs.heights.clone();
-        let height = (heights.start).max(link.uploaded_height.load(Ordering::Relaxed));
-        if height >= heights.end {
+        let find_height = || self.find_complete_pack(link.uploaded_height.load(Ordering::Relaxed));
+        let Some(height) = find_height() else {
             return Ok(false);
-        }
+        };
         // A damaged pack is retried after the later ones.
         if let Err(error) = self.secure_pack(link, height, false)
             && !link.damaged_heights.lock().contains(&height)
         {
             return Err(error);
         }
-        (link.uploaded_height).fetch_max(self.get_pack_heights(height).end, Ordering::Relaxed);
+        // A backfill can have added an earlier pack meanwhile.
+        let _maintenance = self.0.maintenance.lock();
+        if find_height() == Some(height) {
+            (link.uploaded_height).store(self.get_pack_heights(height).end, Ordering::Relaxed);
+        }
         Ok(true)
+    }
+
+    /// Returns the first height of the first local pack that has a block from `min_height` on and ends
+    /// with its range of heights. The archive takes no other pack.
+    pub(super) fn find_complete_pack(&self, min_height: u64) -> Option<u64> {
+        self.get_catalog().list_packs().find_map(|packs| {
+            let heights = packs.get_complete_heights(self.0.config.pack_block_count);
+            (heights.start.max(min_height) < heights.end)
+                .then(|| heights.start.max(self.get_pack_heights(min_height).start))
+        })
     }
 
     /// Returns `Ok` once the archive has the blocks of the local pack that starts at `height`. An
@@ -142,12 +174,19 @@ impl HistoryStore {
 
     /// Returns the number of final blocks that this node has not yet found in a writable archive.
     pub fn count_unarchived_blocks(&self) -> u64 {
-        let heights = self.get_catalog().get_local_heights();
+        let catalog = self.get_catalog();
         self.get_writable_link().map_or(0, |link| {
             let uploaded_height = link.uploaded_height.load(Ordering::Relaxed);
-            heights
-                .end
-                .saturating_sub(heights.start.max(uploaded_height))
+            (catalog
+                .list_detached_heights()
+                .into_iter()
+                .chain([catalog.get_local_heights()]))
+            .map(|heights| {
+                heights
+                    .end
+                    .saturating_sub(heights.start.max(uploaded_height))
+            })
+            .sum()
         })
     }
 

@@ -1,26 +1,114 @@
-//! Extends the history towards genesis, on a node that keeps every block but has installed a snapshot.
-//!
-//! Each step commits one pack directly below the first block, so the readable history never has a gap.
+//! Adds blocks that the history lacks below its latest range, from a peer, an archive or a file.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use meterchain_types::{FinalBlock, Hash, LocalFault};
-use parking_lot::Mutex;
+use meterchain_types::{FinalBlock, Hash, LocalFault, encode};
 
-use super::catalog::Catalog;
-use super::detached::DetachedHistory;
 use super::error::{HistoryError, Result};
-use super::index_file::get_index_name;
-use super::log::get_log_name;
-use super::pack::write_pack;
-use super::pack_range::{PackRange, get_pack_name};
+use super::pack::PackWriter;
+use super::pack_range::PackRange;
 use super::record::RecordFile;
 use super::{HistoryStore, TopicSource};
 
 /// Recovery removes a file with this suffix.
-const TEMPORARY_PACK_NAME: &str = "backfill.tmp";
+pub(super) const TEMPORARY_PACK_NAME: &str = "backfill.tmp";
+
+/// Writes earlier blocks into packs. Each pack is durable once it is complete, and the last one after
+/// [`Self::commit_pack`]. A history may have only one inserter at a time.
+pub struct BlockInserter {
+    history: HistoryStore,
+    /// The pack in progress, and the id of its last block.
+    draft: Option<(PackWriter, Hash)>,
+}
+
+impl BlockInserter {
+    /// Returns an inserter for `history`.
+    pub fn new(history: &HistoryStore) -> Self {
+        Self {
+            history: history.without_archive(),
+            draft: None,
+        }
+    }
+
+    /// Adds `block` if it is in a gap of the history, and returns whether it was. The caller must have
+    /// verified its body and signatures, and a certificate that covers it. A pack has an index of tags
+    /// if all its blocks had a `source`.
+    pub fn insert_block(
+        &mut self,
+        block: &FinalBlock,
+        source: Option<&dyn TopicSource>,
+    ) -> std::result::Result<bool, LocalFault> {
+        let height = block.block.header.height;
+        let gaps = self.history.list_missing_heights();
+        let Some(gap) = gaps.iter().find(|gap| gap.contains(&height)) else {
+            return Ok(false);
+        };
+        if height + 1 == self.history.get_catalog().get_local_heights().start {
+            let parent_id = self.history.read_parent_id(height + 1)?;
+            check_parent(height + 1, parent_id, block.block.id())
+                .inspect_err(|_| self.draft = None)?;
+        }
+        self.add_block(block, source)?;
+        if height + 1 == gap.end {
+            self.commit_pack()?;
+        }
+        Ok(true)
+    }
+
+    /// Adds `block`, which no pack holds. A failure discards the pack in progress.
+    pub(super) fn add_block(
+        &mut self,
+        block: &FinalBlock,
+        source: Option<&dyn TopicSource>,
+    ) -> std::result::Result<(), LocalFault> {
+        let (header, height) = (&block.block.header, block.block.header.height);
+        if self.draft.as_ref().is_some_and(|(writer, _)| {
+            writer.heights.end != height || writer.has_tags() != source.is_some()
+        }) {
+            self.commit_pack()?;
+        }
+        let (history, draft) = (&self.history, self.draft.take());
+        // The block log needs the reserve more than old blocks do.
+        history.check_free_space(history.0.config.min_free_bytes.saturating_mul(2))?;
+        let mut writer = match draft {
+            Some((writer, id)) => check_parent(height, header.parent_id, id).map(|()| writer)?,
+            None => {
+                let file =
+                    RecordFile::create_temporary(&*history.0.file_system, TEMPORARY_PACK_NAME)?;
+                PackWriter::new(file, height, source.is_some())?
+            }
+        };
+        writer.add_block(&encode(block), source)?;
+        self.draft = Some((writer, header.id()));
+        match height + 1 == history.get_pack_heights(height).end {
+            true => self.commit_pack(),
+            false => Ok(()),
+        }
+    }
+
+    /// Durably stores the pack in progress.
+    pub fn commit_pack(&mut self) -> std::result::Result<(), LocalFault> {
+        let Some((writer, _)) = self.draft.take() else {
+            return Ok(());
+        };
+        let (history, file) = (&self.history, writer.file.clone());
+        let (header, byte_count) = writer.finish()?;
+        file.sync()?;
+        let pack = PackRange {
+            heights: header.heights,
+            first_slot: header.first_slot,
+            byte_count,
+        };
+        Ok(history.commit_earlier_pack(pack)?)
+    }
+}
+
+impl Drop for BlockInserter {
+    fn drop(&mut self) {
+        self.history.remove_file(TEMPORARY_PACK_NAME).ok();
+    }
+}
 
 impl HistoryStore {
     /// Sets the height from which the node promises to have every block. By default it promises none.
@@ -33,165 +121,129 @@ impl HistoryStore {
         self.0.required_height.load(Ordering::Relaxed)
     }
 
-    /// Returns the heights that the next [`Self::prepend_blocks`] adds, or `None` if the history is
-    /// complete or has a budget. It first joins the node's own packs from before a snapshot.
-    pub fn find_backfill_heights(&self) -> std::result::Result<Option<Range<u64>>, LocalFault> {
-        if self.0.config.retention_bytes.is_some() {
-            return Ok(None);
-        }
-        while self.join_detached_history()? {}
-        let end_height = self.get_catalog().get_local_heights().start;
-        let last_height = end_height.checked_sub(1);
-        Ok(last_height.map(|height| self.get_pack_heights(height).start..end_height))
+    /// Returns whether the history has no budget.
+    pub fn keeps_all_blocks(&self) -> bool {
+        self.0.config.retention_bytes.is_none()
     }
 
-    /// Durably adds the blocks of `heights`, a suffix of [`Self::find_backfill_heights`], if they are the
-    /// ancestors of the first stored block. It adds nothing if the history changes there meanwhile.
-    ///
-    /// `fetch_block` is called in order, for those that the node lacks. It must verify bodies,
-    /// signatures and certificates. Call this from one background thread.
-    pub fn prepend_blocks(
-        &self,
-        heights: Range<u64>,
-        fetch_block: impl FnMut(u64) -> Option<FinalBlock> + Send,
-        source: Option<&dyn TopicSource>,
-    ) -> std::result::Result<(), LocalFault> {
+    /// Returns whether the history would keep a block below its first one.
+    pub fn has_room_for_earlier_blocks(&self) -> bool {
+        (self.0.config.retention_bytes).is_none_or(|bytes| self.get_stored_bytes() < bytes)
+    }
+
+    /// Returns the heights below the latest range that the local disk lacks, in ascending order.
+    pub fn list_missing_heights(&self) -> Vec<Range<u64>> {
         let catalog = self.get_catalog();
-        if heights.is_empty() || heights.end != catalog.get_local_heights().start {
-            return Ok(());
-        }
-        let file = RecordFile::create_temporary(&*self.0.file_system, TEMPORARY_PACK_NAME)?;
-        let result =
-            (self.write_earlier_pack(&catalog, &file, heights.clone(), fetch_block, source))
-                .and_then(|pack| self.commit_earlier_pack(&catalog, pack));
-        self.remove_file(TEMPORARY_PACK_NAME)?;
-        Ok(result?)
+        let heights = 0..catalog.get_local_heights().start;
+        subtract_ranges(heights, &catalog.list_detached_heights())
     }
 
-    /// Writes `heights` and the packed blocks of the same range into `file`, and describes that pack.
-    fn write_earlier_pack(
+    /// Returns the heights below the latest range that the local disk has, in ascending order.
+    pub fn list_earlier_heights(&self) -> Vec<Range<u64>> {
+        self.get_catalog().list_detached_heights()
+    }
+
+    /// Returns those of [`Self::list_earlier_heights`] that a peer can verify: each range up to its last
+    /// certificate.
+    pub fn list_certified_earlier_heights(
         &self,
-        catalog: &Catalog,
-        file: &RecordFile,
-        heights: Range<u64>,
-        fetch_block: impl FnMut(u64) -> Option<FinalBlock> + Send,
-        source: Option<&dyn TopicSource>,
-    ) -> Result<PackRange> {
-        let detached_log = (catalog.detached.last())
-            .and_then(|detached| detached.open_log(&self.0.file_system, catalog, &heights));
-        let (local, min_free_bytes) = (self.without_archive(), self.0.config.min_free_bytes);
-        let sequence = Mutex::new((fetch_block, None::<Hash>));
-        let read_block = |height| {
-            // The block log needs the reserve more than old blocks do.
-            self.check_free_space(min_free_bytes.saturating_mul(2))?;
-            let (fetch_block, parent_id) = &mut *sequence.lock();
-            let block = match heights.contains(&height) {
-                true => (detached_log.as_ref())
-                    .and_then(|log| log.read_block(height).ok()?)
-                    .or_else(|| fetch_block(height)),
-                false => local.read_pack(height, |pack| pack.read_block(height))?,
-            };
-            let block = (block.filter(|block| block.block.header.height == height))
-                .ok_or(HistoryError::HeightUnavailable { height })?;
-            let header = &block.block.header;
-            if let Some(id) = parent_id.replace(header.id()) {
-                check_parent(height, header.parent_id, id)?;
+    ) -> std::result::Result<Vec<Range<u64>>, LocalFault> {
+        let (mut ranges, local) = (self.list_earlier_heights(), self.without_archive());
+        for heights in &mut ranges {
+            while !heights.is_empty() && !local.has_certificate(heights.end - 1)? {
+                heights.end -= 1;
             }
-            if height + 1 == heights.end {
-                check_parent(heights.end, self.read_parent_id(heights.end)?, header.id())?;
-            }
-            Ok(block)
-        };
-        let end_height = (self.get_pack_heights(heights.start).end).min(catalog.packs.heights.end);
-        let (header, byte_count) = write_pack(file, heights.start..end_height, read_block, source)?;
-        file.sync()?;
-        Ok(PackRange {
-            heights: header.heights,
-            first_slot: header.first_slot,
-            byte_count,
-        })
+        }
+        ranges.retain(|heights| !heights.is_empty());
+        Ok(ranges)
     }
 
-    /// Makes the temporary file, which `pack` describes, the first pack. `previous` is the catalog
-    /// from which it was written.
-    fn commit_earlier_pack(&self, previous: &Catalog, pack: PackRange) -> Result<()> {
-        let file_system = &*self.0.file_system;
-        let pack_heights = self.get_pack_heights(pack.heights.start);
-        // The packer can be writing a file of the same name.
-        let _packing = self.0.packing.lock();
-        let _maintenance = self.0.maintenance.lock();
-        let mut packs = self.get_catalog().packs.clone();
-        if packs.heights.start != previous.packs.heights.start
-            || packs.heights.end.min(pack_heights.end) != pack.heights.end
+    /// Copies the newest missing blocks that the archive has, up to a pack, and returns whether there were
+    /// any. The archive's packs are linked to this chain in that order. No [`BlockInserter`] may be in use
+    /// meanwhile.
+    pub fn copy_archived_blocks(
+        &self,
+        source: Option<&dyn TopicSource>,
+    ) -> std::result::Result<bool, LocalFault> {
+        let archived = self.with_archive();
+        for mut gap in self.list_missing_heights().into_iter().rev() {
+            while let Some(height) = gap
+                .next_back()
+                .filter(|height| self.is_only_in_archive(*height))
+            {
+                if let Some(archive_gap) = self.find_archive_gap(height) {
+                    gap.end = archive_gap.start;
+                    continue;
+                }
+                let pack_heights =
+                    archived.read_pack(height, |pack| Ok(pack.header.heights.clone()));
+                let Ok(Some(pack_heights)) = pack_heights else {
+                    break;
+                };
+                let mut inserter = BlockInserter::new(self);
+                for height in pack_heights.start.max(gap.start)..=height {
+                    let block = archived.read_block(height)?;
+                    inserter.insert_block(
+                        &block.ok_or(HistoryError::HeightUnavailable { height })?,
+                        source,
+                    )?;
+                }
+                inserter.commit_pack()?;
+                self.join_earlier_blocks(source)?;
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Lists the temporary file, which `pack` describes, as a range, and joins that with its neighbours.
+    fn commit_earlier_pack(&self, pack: PackRange) -> Result<()> {
         {
-            return Ok(());
+            let _maintenance = self.0.maintenance.lock();
+            let catalog = self.get_catalog();
+            if catalog.packs.heights.is_empty() {
+                // A pack without the file `packs` always means that the file was lost.
+                catalog.packs.store(&*self.0.file_system)?;
+            }
+            let name = pack.get_detached_name(pack.heights.start, self.0.config.pack_block_count);
+            self.rename_earlier_pack(&name, pack.heights.start)?;
+            let mut detached = catalog.detached.clone();
+            detached.ranges.push(pack);
+            self.commit_detached(detached)?;
         }
-        let name = get_pack_name(pack_heights.start);
-        if packs.heights.is_empty() {
-            // A pack without the file `packs` always means that the file was lost.
-            packs.store(file_system)?;
-        } else if packs.heights.start < pack_heights.end {
-            let replaced_bytes = RecordFile::open(file_system, &name)?.get_length()?;
-            packs.byte_count = packs.byte_count.saturating_sub(replaced_bytes);
-        }
-        (file_system.rename_file(TEMPORARY_PACK_NAME, &name))
+        self.join_complete_packs().map(drop)
+    }
+
+    /// Renames the temporary file, whose first block has `height`, to `name`. The caller holds the lock
+    /// `maintenance`.
+    pub(super) fn rename_earlier_pack(&self, name: &str, height: u64) -> Result<()> {
+        let file_system = &self.0.file_system;
+        (file_system.rename_file(TEMPORARY_PACK_NAME, name))
             .and_then(|()| file_system.sync_directory())
             .map_err(HistoryError::wrap_io("rename", TEMPORARY_PACK_NAME))?;
         self.0.local_packs.clear();
-        self.extend_packs(packs, &pack)
-    }
-
-    /// Joins the packs of the latest detached history once the first block is their child, and deletes
-    /// its log once the packs hold those blocks. Returns whether it has changed anything.
-    fn join_detached_history(&self) -> Result<bool> {
-        let _maintenance = self.0.maintenance.lock();
-        let catalog = self.get_catalog();
-        let first_height = catalog.get_local_heights().start;
-        let mut list = catalog.detached.clone();
-        let Some(detached) = list.last_mut() else {
-            return Ok(false);
-        };
-        let mut obsolete_numbers = 0..0;
-        if first_height <= detached.get_first_height() {
-            obsolete_numbers = detached.segment_numbers.clone();
-            list.pop();
-        } else if first_height == detached.packs.heights.end && !detached.packs.heights.is_empty() {
-            match (self.open_local_pack(first_height - 1)).and_then(|pack| pack.read_last_id()) {
-                // The next step replaces that pack.
-                Err(error) if error.is_corruption() => {
-                    detached.truncate_packs(first_height - 1, self.0.config.pack_block_count);
-                }
-                last_id => {
-                    check_parent(first_height, self.read_parent_id(first_height)?, last_id?)?;
-                    self.extend_packs(catalog.packs.clone(), &detached.packs)?;
-                    return Ok(true);
-                }
-            }
-        } else {
-            return Ok(false);
+        if let Some(link) = &self.0.archive {
+            link.uploaded_height.fetch_min(height, Ordering::Relaxed);
         }
-        DetachedHistory::store_list(&*self.0.file_system, &list)?;
-        Arc::make_mut(&mut self.0.catalog.lock()).detached = list;
-        for number in obsolete_numbers {
-            self.remove_file(&get_log_name(number))?;
-            self.remove_file(&get_index_name(number))?;
-        }
-        Ok(true)
-    }
-
-    /// Commits `packs` with the `earlier` ones. The caller holds the lock `maintenance`.
-    fn extend_packs(&self, mut packs: PackRange, earlier: &PackRange) -> Result<()> {
-        (packs.heights.start, packs.first_slot) = (earlier.heights.start, earlier.first_slot);
-        packs.byte_count += earlier.byte_count;
-        packs.store(&*self.0.file_system)?;
-        Arc::make_mut(&mut self.0.catalog.lock()).packs = packs;
         Ok(())
     }
 
-    fn read_parent_id(&self, height: u64) -> Result<Hash> {
+    pub(super) fn read_parent_id(&self, height: u64) -> Result<Hash> {
         let header = self.without_archive().find_header(height)?;
         Ok((header.ok_or(HistoryError::HeightUnavailable { height })?).parent_id)
     }
+}
+
+/// Returns the parts of `heights` outside `excluded`, which is in ascending order.
+pub(super) fn subtract_ranges(mut heights: Range<u64>, excluded: &[Range<u64>]) -> Vec<Range<u64>> {
+    let mut parts = Vec::new();
+    for range in excluded {
+        parts.push(heights.start..range.start.min(heights.end));
+        heights.start = heights.start.max(range.end);
+    }
+    parts.push(heights);
+    parts.retain(|part| !part.is_empty());
+    parts
 }
 
 /// Checks that the block at `height`, whose parent is `actual`, follows the block `expected`.

@@ -13,7 +13,7 @@ use super::error::{HistoryError, Result};
 use super::index_file::get_index_name;
 use super::log::{SegmentLog, get_log_name};
 use super::pack::Pack;
-use super::pack_range::{PackRange, parse_pack_name};
+use super::pack_range::{PackRange, is_tail_name, parse_pack_name};
 use super::record::{RecordFile, TEMPORARY_SUFFIX};
 use super::segment::{Segment, read_final_bytes};
 use crate::file_system::FileSystem;
@@ -45,8 +45,7 @@ pub(super) struct Catalog {
     pub base: Arc<Base>,
     pub packs: PackRange,
     pub segments: Vec<Arc<Segment>>,
-    /// Oldest first.
-    pub detached: Vec<DetachedHistory>,
+    pub detached: DetachedHistory,
 }
 
 impl Catalog {
@@ -71,10 +70,8 @@ impl Catalog {
             SegmentLog::create(&**file_system, 0, 0, Hash::ZERO)?;
         }
         let has_log = |number| names.binary_search(&get_log_name(number)).is_ok();
-        // A history that has got a budget gives up its detached blocks.
-        let end_number = (config.retention_bytes).map_or(base.first_segment_number, |_| 0);
         let mut catalog = Self {
-            detached: DetachedHistory::load_list(&**file_system, end_number)?,
+            detached: DetachedHistory::default(),
             base,
             packs: PackRange::starting_at(0),
             segments: Vec::new(),
@@ -104,12 +101,22 @@ impl Catalog {
                     // They are of no use, and wrong for a state that is rebuilt from genesis.
                     Arc::make_mut(&mut catalog.base).transaction_ids = None;
                 }
+                catalog.detached = DetachedHistory::load(
+                    file_system,
+                    catalog.base.first_segment_number,
+                    catalog.get_local_heights().start,
+                )?;
+                let detached_names = catalog
+                    .detached
+                    .list_transient_files(config.pack_block_count);
                 let stale_index = get_index_name(number);
                 remove_files(&**file_system, |name, number| {
-                    name == stale_index
-                        || parse_pack_name(name)
-                            .is_some_and(|height| !catalog.uses_pack(height, config))
-                        || number.is_some_and(|number| !catalog.uses_segment(number))
+                    !detached_names.contains(name)
+                        && (name == stale_index
+                            || is_tail_name(name)
+                            || parse_pack_name(name)
+                                .is_some_and(|height| !catalog.uses_pack(height, config))
+                            || number.is_some_and(|number| !catalog.uses_segment(number)))
                 })?;
                 return Ok((catalog, log));
             }
@@ -117,14 +124,16 @@ impl Catalog {
     }
 
     fn uses_pack(&self, start_height: u64, config: &HistoryConfig) -> bool {
-        let detached_packs = self.detached.iter().map(|detached| &detached.packs);
-        (detached_packs.chain([&self.packs]))
-            .any(|packs| (packs.align_heights(config.pack_block_count)).contains(&start_height))
+        let block_count = config.pack_block_count;
+        let holds_pack =
+            |packs: &PackRange| packs.align_heights(block_count).contains(&start_height);
+        holds_pack(&self.packs)
+            || (self.detached.ranges.iter())
+                .any(|packs| holds_pack(packs) && start_height + block_count <= packs.heights.end)
     }
 
     fn uses_segment(&self, number: u64) -> bool {
         (self.base.first_segment_number..=self.split_segments().0.number).contains(&number)
-            || (self.detached.iter()).any(|detached| detached.segment_numbers.contains(&number))
     }
 
     pub fn push_segment(&mut self, segment: Segment) -> Result<()> {
@@ -181,20 +190,57 @@ impl Catalog {
             .map(|segment| segment.get_stored_bytes())
             .sum::<u64>()
             + self.packs.byte_count
+            + self.detached.get_stored_bytes()
     }
 
-    /// Returns the segment of `height`, which must be in the log.
-    pub fn get_segment(&self, height: u64) -> &Segment {
+    /// Returns the detached ranges of packs and then the latest one, which can be empty.
+    pub fn list_packs(&self) -> impl DoubleEndedIterator<Item = &PackRange> {
+        self.detached.ranges.iter().chain([&self.packs])
+    }
+
+    /// Returns the range of packs that holds `height`.
+    pub fn find_packs(&self, height: u64) -> Option<&PackRange> {
+        (self.list_packs().rev()).find(|packs| packs.heights.contains(&height))
+    }
+
+    /// Returns the ranges of the detached blocks in ascending order, with a gap between any two.
+    pub fn list_detached_heights(&self) -> Vec<Range<u64>> {
+        let mut ranges = Vec::from_iter(
+            (self
+                .detached
+                .ranges
+                .iter()
+                .map(|packs| packs.heights.clone()))
+            .chain(self.detached.list_segments().map(|(_, heights)| heights)),
+        );
+        ranges.sort_by_key(|heights| heights.start);
+        ranges.dedup_by(|later, earlier| {
+            let is_joined = later.start <= earlier.end;
+            if is_joined {
+                earlier.end = earlier.end.max(later.end);
+            }
+            is_joined
+        });
+        ranges
+    }
+
+    /// Returns the segment of `height`, and the first height that is read from that segment.
+    pub fn find_segment(&self, height: u64) -> Option<(&Segment, u64)> {
+        if !self.get_heights().contains(&height) {
+            let mut segments = self.detached.list_segments();
+            let (segment, heights) = segments.find(|(_, heights)| heights.contains(&height))?;
+            return Some((segment, heights.start));
+        }
         let is_earlier = |segment: &Arc<Segment>| segment.get_heights().end <= height;
-        &self.segments[self.segments.partition_point(is_earlier)]
+        let segment = &self.segments[self.segments.partition_point(is_earlier)];
+        Some((segment, segment.get_heights().start))
     }
 
     /// Returns the log file and the row of the final block at `height`.
     pub fn locate_block(&self, height: u64) -> Result<Option<(RecordFile, BlockRow)>> {
-        if !self.get_heights().contains(&height) {
+        let Some((segment, _)) = self.find_segment(height) else {
             return Ok(None);
-        }
-        let segment = self.get_segment(height);
+        };
         Ok(Some((
             segment.open_log()?,
             segment.read_rows(height..height + 1)?[0],
@@ -216,6 +262,13 @@ impl Catalog {
     /// Returns the height of the oldest known seed.
     pub fn get_first_seed_height(&self) -> u64 {
         self.get_heights().start - self.base.seeds.len() as u64
+    }
+
+    /// Returns the `seeds_hash` at `height`, if that is before the log and the seeds in `base` reach it.
+    pub fn compute_base_seeds_hash(&self, height: u64) -> Option<Hash> {
+        let seed_count = (height + 1).checked_sub(self.get_first_seed_height())?;
+        (height < self.get_heights().start)
+            .then(|| self.base.compute_seeds_hash(seed_count as usize))
     }
 
     pub fn read_seeds(&self, heights: Range<u64>) -> Result<Vec<Hash>> {

@@ -1,7 +1,8 @@
 //! The durable block log, with indexes by height, transaction id, sender, sponsor and topic.
 //!
 //! Blocks move from the log into compressed packs, and from there into an archive if the node has
-//! one; `docs/internals/storage.md` describes the files. Locks are taken in the
+//! one; `docs/internals/storage.md` describes the files. The *latest range* ends with
+//! the final block, and *detached* blocks precede it. Locks are taken in the
 //! order `packing`, `maintenance`, `writer`, `readers`, `catalog`.
 
 mod ancestors;
@@ -17,8 +18,10 @@ mod block_index;
 mod block_reader;
 mod catalog;
 mod detached;
+mod detached_pruning;
 mod error;
 mod index_file;
+mod joining;
 mod lineage_file;
 mod log;
 mod lost_blocks;
@@ -62,6 +65,8 @@ use crate::file_system::FileSystem;
 
 pub use self::archive_import::ArchivedBranch;
 pub use self::archive_link::FinalityCheck;
+pub use self::backfill::BlockInserter;
+pub use self::detached::intersect_ranges;
 pub use self::search::{HistoryCursor, HistoryFilter, HistoryPage, InvalidCursor};
 pub use self::stored_transaction::StoredTransaction;
 pub use self::tags::TopicSource;
@@ -115,6 +120,8 @@ struct Shared {
     checkpoint_height: AtomicU64,
     /// See [`HistoryStore::set_required_height`].
     required_height: AtomicU64,
+    /// Whether the detached ranges have been compared with the seeds in `base`.
+    are_seeds_compared: AtomicBool,
     local_packs: PackCache,
     /// A height in each local pack that may be damaged, and that no archive repairs.
     unrepaired_heights: Mutex<BTreeSet<u64>>,
@@ -176,6 +183,7 @@ impl HistoryStore {
                 catalog: Mutex::new(Arc::new(catalog)),
                 checkpoint_height: AtomicU64::new(0),
                 required_height: AtomicU64::new(u64::MAX),
+                are_seeds_compared: AtomicBool::new(false),
                 local_packs: PackCache::default(),
                 unrepaired_heights: Mutex::default(),
                 log_corruption: OnceLock::new(),

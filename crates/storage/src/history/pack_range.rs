@@ -16,12 +16,20 @@ pub(super) fn get_pack_name(start_height: u64) -> String {
     format!("{start_height:012}{SUFFIX}")
 }
 
+/// Returns whether `name` is that of a pack that ends before its range does.
+pub(super) fn is_tail_name(name: &str) -> bool {
+    (name
+        .strip_suffix(SUFFIX)
+        .and_then(|name| name.split_once('-')))
+    .is_some_and(|(start, last)| start.parse::<u64>().is_ok() && last.parse::<u64>().is_ok())
+}
+
 pub(super) fn parse_pack_name(name: &str) -> Option<u64> {
     let height = name.strip_suffix(SUFFIX)?.parse().ok()?;
     (name == get_pack_name(height)).then_some(height)
 }
 
-/// The content of the file `packs`. The range ends at or after the start of the block log.
+/// Consecutive packs. Those in the file `packs` end at or after the start of the block log.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct PackRange {
     /// Only the first pack can lack the first blocks of its range, after pruning or a snapshot.
@@ -67,6 +75,26 @@ impl PackRange {
         RecordFile::create_atomically(file_system, FILE_NAME, |file| {
             file.write_file_header(self).map(drop)
         })
+    }
+
+    /// Returns the name of the last pack of a detached range, if that ends before its range of heights.
+    /// A later range can start within the same heights, so the name has the last block.
+    pub fn get_tail_name(&self, pack_block_count: u64) -> Option<String> {
+        let (end, block_count) = (self.heights.end, self.heights.end % pack_block_count);
+        (block_count > 0).then(|| format!("{:012}-{:012}{SUFFIX}", end - block_count, end - 1))
+    }
+
+    /// Returns the name of the pack of `height` in a detached range.
+    pub fn get_detached_name(&self, height: u64, pack_block_count: u64) -> String {
+        let start_height = height - height % pack_block_count;
+        (self.get_tail_name(pack_block_count))
+            .filter(|_| self.heights.end - start_height < pack_block_count)
+            .unwrap_or_else(|| get_pack_name(start_height))
+    }
+
+    /// Returns the heights of the packs that end with their range of heights.
+    pub fn get_complete_heights(&self, pack_block_count: u64) -> Range<u64> {
+        self.heights.start..self.heights.end - self.heights.end % pack_block_count
     }
 
     /// Returns the heights after which the packs are named.

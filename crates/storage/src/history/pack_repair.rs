@@ -1,7 +1,6 @@
 //! Finds damage in either copy of a pack, and repairs a local pack from the archive or another node.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use meterchain_archive::ReadPattern;
@@ -9,9 +8,9 @@ use meterchain_types::{FinalBlock, Hash, LocalFault};
 
 use super::HistoryStore;
 use super::archive_link::ArchiveLink;
+use super::detached::intersect_ranges;
 use super::error::{HistoryError, Result};
 use super::pack::{Pack, write_pack};
-use super::pack_range::get_pack_name;
 use super::record::RecordFile;
 
 /// Recovery removes a file with this suffix.
@@ -26,11 +25,12 @@ impl HistoryStore {
         let Some(link) = self.get_writable_link() else {
             return Ok(0);
         };
-        let mut heights = self.get_catalog().packs.heights.clone();
-        heights.end = (heights.end).min(link.uploaded_height.load(Ordering::Relaxed));
-        let next_height = Some(link.scrubbed_height.load(Ordering::Relaxed));
-        let next_height = next_height.filter(|height| heights.contains(height));
-        let Some(height) = next_height.or(heights.next()) else {
+        let find_uploaded_pack = |min_height| {
+            (self.find_complete_pack(min_height))
+                .filter(|height| *height < link.uploaded_height.load(Ordering::Relaxed))
+        };
+        let next_height = find_uploaded_pack(link.scrubbed_height.load(Ordering::Relaxed));
+        let Some(height) = next_height.or_else(|| find_uploaded_pack(0)) else {
             return Ok(0);
         };
         (link.scrubbed_height).store(self.get_pack_heights(height).end, Ordering::Relaxed);
@@ -68,7 +68,7 @@ impl HistoryStore {
     pub fn list_damaged_packs(&self) -> std::result::Result<Vec<Range<u64>>, LocalFault> {
         let (heights, mut packs) = (self.0.unrepaired_heights.lock().clone(), Vec::new());
         for height in heights.into_iter().rev() {
-            if self.get_catalog().packs.heights.contains(&height) && self.is_pack_damaged(height)? {
+            if self.get_catalog().find_packs(height).is_some() && self.is_pack_damaged(height)? {
                 packs.push(self.get_local_pack_heights(height));
             } else {
                 self.0.unrepaired_heights.lock().remove(&height);
@@ -91,11 +91,9 @@ impl HistoryStore {
     }
 
     fn get_local_pack_heights(&self, height: u64) -> Range<u64> {
-        let (heights, packed) = (
-            self.get_pack_heights(height),
-            self.get_catalog().packs.heights.clone(),
-        );
-        heights.start.max(packed.start)..heights.end.min(packed.end)
+        (self.get_catalog().find_packs(height)).map_or(height..height, |packs| {
+            intersect_ranges(&self.get_pack_heights(height), &packs.heights)
+        })
     }
 
     fn is_pack_damaged(&self, height: u64) -> Result<bool> {
@@ -112,7 +110,7 @@ impl HistoryStore {
         if !self.is_pack_damaged(height)? {
             return Ok(false);
         }
-        let name = get_pack_name(self.get_pack_heights(height).start);
+        let name = self.get_local_pack_name(height);
         let result = self.find_last_id(height).and_then(|last_id| {
             let heights = self.get_pack_heights(height);
             let copy = link.open_matching_pack(&heights, last_id, ReadPattern::Sequential)?;
@@ -157,7 +155,7 @@ impl HistoryStore {
         if heights.is_empty() {
             return Ok(());
         }
-        let name = &get_pack_name(self.get_pack_heights(height).start);
+        let name = &self.get_local_pack_name(height);
         let file = RecordFile::create_temporary(file_system, temporary_name)?;
         let write_copy =
             || {
@@ -176,8 +174,9 @@ impl HistoryStore {
 
         let _packing = self.0.packing.lock();
         let _maintenance = self.0.maintenance.lock();
-        let mut packs = self.get_catalog().packs.clone();
-        if !packs.heights.contains(&height) || self.get_local_pack_heights(height) != heights {
+        if self.get_local_pack_heights(height) != heights
+            || self.get_local_pack_name(height) != *name
+        {
             return self.remove_file(temporary_name);
         }
         let damaged_bytes = RecordFile::open(file_system, name).and_then(|file| file.get_length());
@@ -185,10 +184,8 @@ impl HistoryStore {
             .map_err(HistoryError::wrap_io("rename", temporary_name))?;
         self.0.local_packs.clear();
         (self.0.tagged_height).fetch_max(heights.end, Ordering::Relaxed);
-        packs.byte_count =
-            (packs.byte_count + byte_count).saturating_sub(damaged_bytes.unwrap_or(byte_count));
-        packs.store(file_system)?;
-        Arc::make_mut(&mut self.0.catalog.lock()).packs = packs;
-        Ok(())
+        self.update_pack_bytes(height, |stored_bytes| {
+            (stored_bytes + byte_count).saturating_sub(damaged_bytes.unwrap_or(byte_count))
+        })
     }
 }

@@ -170,8 +170,37 @@ impl HistoryStore {
         start..start.saturating_add(block_count)
     }
 
+    pub(super) fn get_local_pack_name(&self, height: u64) -> String {
+        let catalog = self.get_catalog();
+        match catalog.detached.find_range_index(height) {
+            Some(index) if !catalog.packs.heights.contains(&height) => catalog.detached.ranges
+                [index]
+                .get_detached_name(height, self.0.config.pack_block_count),
+            _ => get_pack_name(self.get_pack_heights(height).start),
+        }
+    }
+
+    /// Commits a new size of the packs that hold `height`. The caller holds the lock `maintenance`.
+    pub(super) fn update_pack_bytes(
+        &self,
+        height: u64,
+        update: impl FnOnce(u64) -> u64,
+    ) -> Result<()> {
+        let mut catalog = Arc::unwrap_or_clone(self.get_catalog());
+        if catalog.packs.heights.contains(&height) {
+            catalog.packs.byte_count = update(catalog.packs.byte_count);
+            catalog.packs.store(&*self.0.file_system)?;
+            Arc::make_mut(&mut self.0.catalog.lock()).packs = catalog.packs;
+        } else if let Some(index) = catalog.detached.find_range_index(height) {
+            let packs = &mut catalog.detached.ranges[index];
+            packs.byte_count = update(packs.byte_count);
+            self.commit_detached(catalog.detached)?;
+        }
+        Ok(())
+    }
+
     pub(super) fn open_local_pack(&self, height: u64) -> Result<Pack> {
-        let name = get_pack_name(self.get_pack_heights(height).start);
+        let name = self.get_local_pack_name(height);
         Pack::open(RecordFile::open(&*self.0.file_system, &name)?)
     }
 
@@ -182,11 +211,13 @@ impl HistoryStore {
         height: u64,
         mut read: impl FnMut(&Pack) -> Result<T>,
     ) -> Result<Option<T>> {
-        let is_local = || self.get_catalog().packs.heights.contains(&height);
-        if is_local() {
+        let is_local = || self.get_catalog().find_packs(height).is_some();
+        while is_local() {
             match (self.0.local_packs).read_pack(height, || self.open_local_pack(height), &mut read)
             {
-                Err(HistoryError::MissingFile { .. }) if !is_local() => {}
+                // The pack has been pruned, or merged into another one.
+                Err(HistoryError::MissingFile { file_name })
+                    if !is_local() || file_name != self.get_local_pack_name(height) => {}
                 Err(error) if error.is_corruption() => {
                     self.request_pack_repair(height);
                     return Err(error);
@@ -208,6 +239,10 @@ impl HistoryStore {
         heights: Range<u64>,
         slot: u64,
     ) -> std::result::Result<u64, LocalFault> {
+        Ok(self.search_height_by_slot(heights, slot)?)
+    }
+
+    pub(super) fn search_height_by_slot(&self, heights: Range<u64>, slot: u64) -> Result<u64> {
         let start_height = self.find_pack_by_slot(heights.clone(), slot)?;
         let mut heights = start_height..self.get_pack_heights(start_height).end.min(heights.end);
         while !heights.is_empty() {

@@ -24,7 +24,7 @@ impl HistoryStore {
         Ok(self.get_catalog().get_heights().next_back())
     }
 
-    /// Returns the height of the oldest block that this handle reads, or `None` if the store is empty.
+    /// Returns the height from which this handle reads every block, or `None` if the store is empty.
     pub fn get_first_height(&self) -> Result<Option<u64>, LocalFault> {
         Ok(self.get_start_for_slot(0).map(|start| start.height))
     }
@@ -102,14 +102,14 @@ impl HistoryStore {
 
     /// Returns the `seeds_hash` at `height`, which is known from one block before the oldest seed.
     pub fn read_seeds_hash(&self, height: u64) -> Result<Option<Hash>, LocalFault> {
-        if let Some(header) = self.find_header(height)? {
-            return Ok(Some(header.seeds_hash));
-        }
         let catalog = self.get_catalog();
-        let seed_count = (height + 1).checked_sub(catalog.get_first_seed_height());
-        Ok(seed_count
-            .filter(|_| height < catalog.get_heights().start)
-            .map(|seed_count| catalog.base.compute_seeds_hash(seed_count as usize)))
+        // A detached block can be damaged, or of another branch.
+        if height < catalog.get_local_heights().start
+            && let hash @ Some(_) = catalog.compute_base_seeds_hash(height)
+        {
+            return Ok(hash);
+        }
+        Ok(self.find_header(height)?.map(|header| header.seeds_hash))
     }
 
     /// Returns the readable seeds, ending with that of the stored block `header`, and the sorted
@@ -162,7 +162,8 @@ impl HistoryStore {
 
     fn search_lifetime(&self, id: &TransactionId) -> Result<Option<StoredTransaction>, LocalFault> {
         let (stored, log_start) = self.read_catalog(|catalog| {
-            for segment in catalog.segments.iter().rev() {
+            let detached = catalog.detached.list_segments().map(|(segment, _)| segment);
+            for segment in catalog.segments.iter().rev().chain(detached) {
                 for posting in segment.find_by_id(id)? {
                     let stored = read_transaction(segment, &posting)?;
                     if stored.entry.transaction.id() == *id {
@@ -173,6 +174,11 @@ impl HistoryStore {
             Ok((None, catalog.get_log_start()))
         })?;
         let lifetime_start = id.expiry_slot().saturating_sub(MAX_LIFETIME_SLOTS);
+        if stored.is_none()
+            && let stored @ Some(_) = self.search_detached_packs(id, lifetime_start)?
+        {
+            return Ok(stored);
+        }
         match (log_start, self.get_start_for_slot(lifetime_start)) {
             (Some(log_start), Some(start)) if !log_start.covers_slot(lifetime_start) => {
                 let height =
@@ -190,6 +196,34 @@ impl HistoryStore {
             }
             _ => Ok(stored),
         }
+    }
+
+    fn search_detached_packs(
+        &self,
+        id: &TransactionId,
+        lifetime_start: u64,
+    ) -> error::Result<Option<StoredTransaction>> {
+        let (catalog, local) = (self.get_catalog(), self.without_archive());
+        let mut next_start = catalog.get_local_start();
+        for packs in catalog.detached.ranges.iter().rev() {
+            if next_start.is_some_and(|start| start.covers_slot(lifetime_start)) {
+                break;
+            }
+            let (Range { start, end }, slot) = (packs.heights.clone(), packs.first_slot);
+            next_start = Some(HistoryStart {
+                height: start,
+                slot,
+            });
+            if slot <= id.expiry_slot() {
+                let heights = local.find_pack_by_slot(start..end, lifetime_start)?..end;
+                let find_ordinals = |pack: &Pack| pack.find_ordinals(PackIndex::Ids, &id.0);
+                let stored = local.find_packed_transaction(id, heights, find_ordinals)?;
+                if stored.is_some() {
+                    return Ok(stored);
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Returns whether no block that could hold a transaction with `expiry_slot` precedes the
@@ -258,7 +292,9 @@ impl HistoryStore {
         find_ordinals: impl Fn(&Pack) -> error::Result<Option<Vec<u32>>>,
     ) -> error::Result<Option<StoredTransaction>> {
         while !heights.is_empty() {
+            let mut end_height = self.get_pack_heights(heights.start).end;
             let result = self.read_pack(heights.start, |pack| {
+                end_height = pack.header.heights.end;
                 for ordinal in find_ordinals(pack)?.into_iter().flatten() {
                     let (_, stored) = pack.read_transaction(ordinal)?;
                     if stored.entry.transaction.id() == *id {
@@ -270,7 +306,7 @@ impl HistoryStore {
             if let Some((stored, true)) = result {
                 return Ok(stored);
             }
-            heights.start = self.get_pack_heights(heights.start).end;
+            heights.start = end_height;
         }
         Ok(None)
     }

@@ -124,6 +124,13 @@ impl RecordFile {
         Ok(output)
     }
 
+    /// Creates or replaces the file `name` with a copy of this one, atomically.
+    pub fn copy_to(&self, file_system: &dyn FileSystem, name: &str) -> Result<()> {
+        Self::create_atomically(file_system, name, |copy| {
+            self.copy_range(0..self.get_length()?, copy)
+        })
+    }
+
     pub fn get_length(&self) -> Result<u64> {
         self.file
             .get_length()
@@ -144,10 +151,14 @@ impl RecordFile {
 
     /// Writes the bytes in `range` again, so that the next sync stores them.
     pub fn rewrite_range(&self, range: Range<u64>) -> Result<()> {
+        self.copy_range(range, self)
+    }
+
+    fn copy_range(&self, range: Range<u64>, destination: &Self) -> Result<()> {
         const STEP_BYTES: u64 = 1 << 20;
         for offset in range.clone().step_by(STEP_BYTES as usize) {
             let bytes = self.read_bytes(offset, STEP_BYTES.min(range.end - offset) as usize)?;
-            self.write_bytes(offset, &bytes)?;
+            destination.write_bytes(offset, &bytes)?;
         }
         Ok(())
     }

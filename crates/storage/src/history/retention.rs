@@ -10,7 +10,7 @@ use meterchain_types::{
 
 use super::base::Base;
 use super::catalog::Catalog;
-use super::detached::DetachedHistory;
+use super::detached::{DetachedHistory, DetachedLog};
 use super::error::{self, HistoryError};
 use super::index_file::get_index_name;
 use super::log::{SegmentLog, check_certificate, get_log_name};
@@ -31,12 +31,12 @@ impl HistoryConfig {
 }
 
 impl HistoryStore {
-    /// Atomically replaces the history with one that starts at the snapshot block `first_block`.
+    /// Atomically starts a new latest range at the snapshot block `first_block`.
     ///
     /// `seeds` end with that block's seed, and `seeds_anchor` is the `seeds_hash` before `seeds[0]`.
-    /// `transaction_ids` are the ids that are unexpired at that block. Without a budget, the replaced
-    /// blocks stay on disk for [`Self::prepend_blocks`]. With a budget and an archive, it fails unless
-    /// [`Self::verify_archived_blocks`] has verified every local block there.
+    /// `transaction_ids` are the ids that are unexpired at that block. The earlier blocks are detached,
+    /// and stay readable. With a budget and an archive it deletes the previous latest range instead, and
+    /// fails unless [`Self::verify_archived_blocks`] has verified that there.
     pub fn install_snapshot(
         &self,
         first_block: &FinalBlock,
@@ -78,15 +78,14 @@ impl HistoryStore {
         let previous = self.get_catalog();
         let packs = keep_adjacent_packs(&previous.packs, height);
         let mut detached = previous.detached.clone();
-        let is_detaching = self.0.config.retention_bytes.is_none()
-            && packs.heights.is_empty()
-            && !previous.get_heights().is_empty();
+        // Only a backfill has a use for the genesis block alone.
+        let has_blocks_to_keep = match self.0.config.retention_bytes {
+            None => writer.log.next_height > 0,
+            Some(_) => writer.log.next_height > 1 && self.0.archive.is_none(),
+        };
+        let is_detaching = has_blocks_to_keep && packs.heights.is_empty();
         if is_detaching {
-            detached.push(DetachedHistory::new(
-                &previous,
-                self.0.config.pack_block_count,
-            ));
-            DetachedHistory::store_list(&**file_system, &detached)?;
+            self.detach_latest_range(&previous, &mut detached)?;
         }
         let first_segment_number = writer.log.number + 1;
         let base = Base {
@@ -117,10 +116,42 @@ impl HistoryStore {
         self.0.log_tags.clear();
         self.0.archive.iter().for_each(|link| link.reset_links());
         self.0.local_packs.clear();
-        match is_detaching {
-            true => Ok(()),
-            false => Ok(self.remove_unlisted_files(&previous)?),
+        if !is_detaching {
+            return Ok(self.remove_unlisted_files(&previous)?);
         }
+        // The incomplete last pack has a copy under another name.
+        let last_heights = self.get_pack_heights(previous.packs.heights.end);
+        if !previous.packs.heights.is_empty() && last_heights.start < previous.packs.heights.end {
+            self.remove_file(&get_pack_name(last_heights.start))?;
+        }
+        self.commit_detached(self.get_catalog().detached.clone())?;
+        Ok(self.exclude_blocks_with_other_seeds()?)
+    }
+
+    /// Durably adds the latest range of `catalog` to `detached`. A restart ignores that unless a
+    /// snapshot has been committed.
+    fn detach_latest_range(
+        &self,
+        catalog: &Catalog,
+        detached: &mut DetachedHistory,
+    ) -> error::Result<()> {
+        let (file_system, packs) = (&*self.0.file_system, &catalog.packs);
+        let tail_name = packs.get_tail_name(self.0.config.pack_block_count);
+        if let Some(name) = tail_name.filter(|_| !packs.heights.is_empty()) {
+            let original_name = self.get_local_pack_name(packs.heights.end - 1);
+            match RecordFile::open(file_system, &original_name) {
+                Err(HistoryError::MissingFile { .. }) => {}
+                original => original?.copy_to(file_system, &name)?,
+            }
+        }
+        (detached.ranges).extend(Some(packs.clone()).filter(|packs| !packs.heights.is_empty()));
+        detached.logs.push(DetachedLog {
+            segment_numbers: catalog.base.first_segment_number
+                ..catalog.split_segments().0.number + 1,
+            heights: catalog.get_heights(),
+            segments: catalog.segments.clone(),
+        });
+        detached.store(file_system)
     }
 
     /// Prunes at once if the disk has less than `min_free_bytes` free. A starting node would
@@ -129,7 +160,7 @@ impl HistoryStore {
     pub fn reclaim_disk_space(&self, checkpoint_height: u64) -> Result<(), LocalFault> {
         if self.get_available_bytes()? < self.0.config.min_free_bytes {
             self.maintain(checkpoint_height)?;
-            while self.should_remove_pack()? && self.archive_pack()? {}
+            while self.has_removable_packs()? && self.archive_pack()? {}
         }
         Ok(())
     }
@@ -146,6 +177,7 @@ impl HistoryStore {
         if self.0.archive.is_some() {
             return Ok(());
         }
+        while self.compute_excess_bytes()? > 0 && self.remove_oldest_detached_file()? {}
         let remove_pack = || match self.should_remove_pack()? {
             true => self.remove_oldest_pack().map(|()| true),
             false => Ok(false),
@@ -184,6 +216,11 @@ impl HistoryStore {
         let catalog = self.get_catalog();
         (self.0.config.retention_bytes).is_some_and(|bytes| catalog.get_stored_bytes() > bytes / 2)
             && height < catalog.get_local_heights().start + block_count
+    }
+
+    fn has_removable_packs(&self) -> error::Result<bool> {
+        let has_detached_packs = !self.get_catalog().detached.ranges.is_empty();
+        Ok(self.should_remove_pack()? || (has_detached_packs && self.compute_excess_bytes()? > 0))
     }
 
     /// Returns whether the history exceeds its budget, and no restart needs the oldest pack.
@@ -318,7 +355,7 @@ impl HistoryStore {
         Ok(checkpoint.map_or(0, |header| header.slot.saturating_sub(MAX_LIFETIME_SLOTS)))
     }
 
-    fn compute_excess_bytes(&self) -> error::Result<u64> {
+    pub(super) fn compute_excess_bytes(&self) -> error::Result<u64> {
         let Some(retention_bytes) = self.0.config.retention_bytes else {
             return Ok(0);
         };

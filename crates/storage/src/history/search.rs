@@ -220,11 +220,14 @@ impl Scan<'_> {
 
     /// Searches the segment of `last_height` from there down to its start or to a local pack.
     fn search_log(&mut self, history: &HistoryStore, catalog: &Catalog, last_height: u64) -> Flow {
-        let segment = catalog.get_segment(last_height);
+        let (segment, first_height) =
+            (catalog.find_segment(last_height)).ok_or(HistoryError::HeightUnavailable {
+                height: last_height,
+            })?;
         let segment_height = segment.get_heights().start;
         let first_height = match catalog.packs.heights.end {
-            end if end <= last_height => end.max(segment_height),
-            _ => segment_height,
+            end if end <= last_height => end.max(first_height),
+            _ => first_height,
         };
         let by_sender = self.sender.map(|sender| segment.find_by_sender(&sender));
         let by_sender = by_sender.transpose()?.unwrap_or_default();
@@ -336,7 +339,7 @@ impl HistoryStore {
         };
         let lost_end_height = self.run_scan(&mut scan)?;
         let is_stored = |height: &u64| {
-            *height >= self.get_catalog().get_local_heights().start
+            !(self.list_missing_heights().iter()).any(|gap| gap.contains(height))
                 || (self.is_only_in_archive(*height) && lost_end_height.is_none())
         };
         let next_height = scan.cursor.get_next_height().filter(|_| !scan.is_complete);
@@ -348,10 +351,27 @@ impl HistoryStore {
         })
     }
 
+    /// Returns the height of the first block with at least `slot`, if it and its parent are detached.
+    fn find_detached_end_height(&self, slot: u64) -> Result<Option<u64>> {
+        let (catalog, local) = (self.get_catalog(), self.without_archive());
+        if (catalog.get_local_start()).is_none_or(|start| start.slot <= slot) {
+            return Ok(None);
+        }
+        for heights in catalog.list_detached_heights() {
+            let height = local.search_height_by_slot(heights.clone(), slot)?;
+            if height < heights.end {
+                return Ok((height > heights.start).then_some(height));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the height after lost blocks if the scan reaches them.
     fn run_scan(&self, scan: &mut Scan) -> Result<Option<u64>> {
         let end_slot = scan.filter.slots.end;
-        if end_slot < u64::MAX
+        if let Some(end_height) = self.find_detached_end_height(end_slot)? {
+            scan.cursor = scan.cursor.min(HistoryCursor::before_block(end_height));
+        } else if end_slot < u64::MAX
             && let Some(next_height) = scan.cursor.get_next_height()
             && let Some(start) = self.get_start_for_slot(end_slot)
         {
@@ -364,8 +384,8 @@ impl HistoryStore {
         }
         while let Some(height) = scan.cursor.get_next_height() {
             let mut flow = self.read_catalog(|catalog| {
-                let is_only_in_log = catalog.get_heights().contains(&height)
-                    && !catalog.packs.heights.contains(&height);
+                let is_only_in_log =
+                    catalog.find_segment(height).is_some() && catalog.find_packs(height).is_none();
                 (is_only_in_log.then(|| scan.search_log(self, catalog, height))).transpose()
             })?;
             if flow.is_none() {

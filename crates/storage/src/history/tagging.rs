@@ -26,8 +26,9 @@ impl HistoryStore {
             (catalog.locate_block(height)?).ok_or(HistoryError::HeightUnavailable { height })?;
         let (bytes, mut tags) = (log.read_payload(row.block)?, BlockTags::default());
         let report_corruption = |error| log.report_corruption(row.block.offset, error);
-        let index = (catalog.get_segment(height))
-            .read_block_index(height, |index| (index.list_tagged_entries(), index.totals));
+        let index = catalog.find_segment(height).and_then(|(segment, _)| {
+            segment.read_block_index(height, |index| (index.list_tagged_entries(), index.totals))
+        });
         let mut add_entry = |entry: PlainEntry| -> Result<()> {
             let keys = list_tag_keys(source, row.slot, (&entry.body, &entry.receipt), None)?;
             tags.add_postings(&keys, &entry.range);
@@ -61,16 +62,17 @@ impl HistoryStore {
         &self,
         source: &dyn TopicSource,
     ) -> std::result::Result<bool, LocalFault> {
-        let heights = self.get_catalog().packs.heights.clone();
         let (tagged_height, ordering) = (
             self.0.tagged_height.load(Ordering::Relaxed),
             Ordering::Relaxed,
         );
-        let end_height = heights.end.min(tagged_height);
-        if end_height <= heights.start || end_height > source.get_height().saturating_add(1) {
+        let heights = (self.get_catalog().list_packs())
+            .map(|packs| packs.heights.start..packs.heights.end.min(tagged_height))
+            .rfind(|heights| !heights.is_empty());
+        let Some(heights) = heights.filter(|heights| heights.end - 1 <= source.get_height()) else {
             return Ok(false);
-        }
-        let start_height = self.get_pack_heights(end_height - 1).start;
+        };
+        let start_height = (self.get_pack_heights(heights.end - 1).start).max(heights.start);
         let result = self
             .open_local_pack(start_height)
             .and_then(|pack| ((!pack.has_tags()?).then(|| append_tags(&pack, source))).transpose());
@@ -92,16 +94,11 @@ impl HistoryStore {
             return Ok(true);
         };
         self.0.local_packs.clear();
+        let _maintenance = self.0.maintenance.lock();
         if let Some(link) = &self.0.archive {
             (link.uploaded_height).fetch_min(start_height, Ordering::Relaxed);
         }
-        let _maintenance = self.0.maintenance.lock();
-        let mut packs = self.get_catalog().packs.clone();
-        if packs.heights.contains(&(end_height - 1)) {
-            packs.byte_count += byte_count;
-            packs.store(&*self.0.file_system)?;
-            Arc::make_mut(&mut self.0.catalog.lock()).packs = packs;
-        }
+        self.update_pack_bytes(start_height, |stored_bytes| stored_bytes + byte_count)?;
         Ok(true)
     }
 }

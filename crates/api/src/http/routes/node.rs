@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::response::Response;
 use meterchain_chain::records::read_epoch;
-use meterchain_models::{ChainInfo, ChainParameters, NodeStatus, Readiness};
+use meterchain_models::{ChainInfo, ChainParameters, HeightRange, NodeStatus, Readiness};
 use meterchain_state::StateReader;
 use meterchain_types::{
     MAX_LIFETIME_SLOTS, PRECISION, PROTOCOL_VERSION, SLOT_DURATION_US, WINDOW_SLOTS,
@@ -35,6 +35,7 @@ pub async fn get_status(
         incarnation: freshness.incarnation,
         protocol_version: freshness.protocol_version,
         first_height,
+        earlier_ranges: list_earlier_ranges(&context, first_height),
         final_height: header.height,
         final_slot: header.slot,
         final_block_id: header.id(),
@@ -49,6 +50,17 @@ pub async fn get_status(
         has_diverged: head.get_health().has_diverged,
         version: env!("CARGO_PKG_VERSION").to_owned(),
     }))
+}
+
+fn list_earlier_ranges(context: &Context, first_height: u64) -> Vec<HeightRange> {
+    let ranges = (context.source.get_history()).map(|history| history.list_earlier_heights());
+    (ranges.into_iter().flatten())
+        .filter(|heights| heights.start < first_height)
+        .map(|heights| HeightRange {
+            from_height: heights.start,
+            to_height: heights.end.min(first_height) - 1,
+        })
+        .collect()
 }
 
 /// Returns the height from which the node must have every block to be ready.

@@ -2,25 +2,36 @@
 
 use std::collections::BTreeSet;
 
-use meterchain_storage::{FileSystem, HistoryConfig, HistoryStore, MemoryFileSystem};
-use meterchain_types::{FinalBlock, LocalFault};
+use meterchain_storage::{BlockInserter, FileSystem, HistoryStore, MemoryFileSystem};
+use meterchain_types::{FinalBlock, Hash, LocalFault};
 
 use super::fixture::*;
 
-/// Performs one step with the blocks of `peer_chain`, and returns whether there was one.
+/// Offers `blocks` to `store`, and returns the heights that it has taken.
+pub fn insert_blocks(store: &HistoryStore, blocks: &[FinalBlock]) -> Result<Vec<u64>, LocalFault> {
+    let (mut inserter, mut heights) = (BlockInserter::new(store), Vec::new());
+    for block in blocks {
+        if inserter.insert_block(block, Some(ALL_TOPICS))? {
+            heights.push(block.block.header.height);
+        }
+    }
+    inserter.commit_pack()?;
+    Ok(heights)
+}
+
+/// Adds the first missing blocks of `peer_chain`, up to a pack, and returns whether one was missing.
 fn backfill_once(
     store: &HistoryStore,
     peer_chain: &[FinalBlock],
     fetched_heights: &mut BTreeSet<u64>,
 ) -> Result<bool, LocalFault> {
-    let Some(heights) = store.find_backfill_heights()? else {
+    store.join_earlier_blocks(Some(ALL_TOPICS))?;
+    let Some(gap) = store.list_missing_heights().into_iter().next() else {
         return Ok(false);
     };
-    let fetch_block = |height| {
-        fetched_heights.insert(height);
-        peer_chain.get(height as usize).cloned()
-    };
-    store.prepend_blocks(heights, fetch_block, Some(ALL_TOPICS))?;
+    let end_height = (gap.start + 1).next_multiple_of(PACK_BLOCK_COUNT);
+    let blocks = &peer_chain[gap.start as usize..end_height.min(gap.end) as usize];
+    fetched_heights.extend(insert_blocks(store, blocks)?);
     Ok(true)
 }
 
@@ -136,7 +147,8 @@ fn backfill_refuses_blocks_of_another_branch() {
         peer_chain[forged_height] = create_block(Some(&chain[forged_height - 1]), Vec::new());
         let (_, store) = create_store(&[], &create_config());
         install_snapshot(&store, &chain).unwrap();
-        backfill_once(&store, &peer_chain, &mut BTreeSet::new()).unwrap_err();
+        insert_blocks(&store, &peer_chain[8..]).unwrap_err();
+        assert_eq!(store.list_earlier_heights(), []);
         assert_eq!(store.get_first_height(), Ok(Some(11)));
         backfill_all(&store, &chain).unwrap();
     }
@@ -147,38 +159,57 @@ fn own_packs_of_another_branch_are_not_joined() {
     let chain = create_chain(12);
     let mut own_chain = chain[..3].to_vec();
     own_chain.push(create_block(own_chain.last(), Vec::new()));
-    let (_, store) = create_store(&own_chain, &create_config());
+    let (file_system, store) = create_store(&own_chain, &create_config());
     pack_history(&store).unwrap();
     install_snapshot(&store, &chain).unwrap();
-    backfill_all(&store, &chain).unwrap_err();
+    insert_blocks(&store, &chain).unwrap();
+    store.join_earlier_blocks(None).unwrap();
     assert_eq!(store.get_first_height(), Ok(Some(4)));
+    assert_eq!(store.read_block(3), Ok(None));
+    (file_system.open_file("000000000000.pack.abandoned")).unwrap();
+    assert_eq!(backfill_all(&store, &chain), Ok(vec![0, 1, 2, 3]));
 }
 
 #[test]
-fn backfill_takes_a_part_of_a_range_and_replaces_a_damaged_own_pack() {
+fn own_blocks_with_other_seeds_are_not_served_beside_a_gap() {
+    let chain = create_chain(20);
+    let (_, store) = create_store(&chain[..7], &create_config());
+    // The snapshot's chain has forked after block 5.
+    let mut seeds = Vec::from_iter(chain.iter().map(|stored| stored.block.header.seed()));
+    seeds[6].0[0] ^= 1;
+    (store.install_snapshot(&chain[19], Hash::ZERO, seeds, Vec::new(), Vec::new())).unwrap();
+    assert_eq!(store.read_block(6), Ok(None));
+    assert_eq!(store.read_block(5), Ok(Some(chain[5].clone())));
+}
+
+#[test]
+fn backfill_takes_a_part_of_a_range_and_has_a_damaged_own_pack_repaired() {
     let chain = create_chain(20);
     let (file_system, store) = create_store(&chain[..9], &create_config());
     pack_history(&store).unwrap();
     install_snapshot(&store, &chain).unwrap();
-    let fetch_block = |height| chain.get(height as usize).cloned();
-    store.prepend_blocks(18..19, fetch_block, None).unwrap();
-    assert_eq!(store.find_backfill_heights(), Ok(Some(16..18)));
+    insert_blocks(&store, &chain[18..19]).unwrap();
+    store.join_earlier_blocks(None).unwrap();
+    assert_eq!(store.get_first_height(), Ok(Some(18)));
     file_system.remove_file("000000000004.pack").unwrap();
-    backfill_all(&store, &chain).unwrap();
+    let store = open_store(&file_system, &create_config()).unwrap();
+    insert_blocks(&store, &chain).unwrap();
+    store.read_block(5).unwrap_err();
+    for heights in store.list_damaged_packs().unwrap() {
+        let read_block = |height| chain.get(height as usize).cloned();
+        store.restore_pack(heights.start, read_block).unwrap();
+    }
+    assert_eq!(backfill_all(&store, &chain), Ok(Vec::new()));
 }
 
 #[test]
-fn history_with_a_budget_needs_no_backfill_and_deletes_detached_blocks() {
+fn damaged_block_of_a_detached_log_is_fetched_again() {
     let chain = create_chain(20);
-    let (file_system, store) = create_store(&chain[..9], &create_config());
-    pack_history(&store).unwrap();
+    let (file_system, store) = create_store(&[], &create_config());
+    store.append_final(&chain[..3]).unwrap();
     install_snapshot(&store, &chain).unwrap();
-    assert!(sum_file_bytes(&file_system, &[".pack"]) > 0);
-    let config = HistoryConfig {
-        retention_bytes: Some(u64::MAX),
-        ..create_config()
-    };
-    let store = open_store(&file_system, &config).unwrap();
-    assert_eq!(store.find_backfill_heights(), Ok(None));
-    assert_eq!(sum_file_bytes(&file_system, &[".pack"]), 0);
+    let log = file_system.open_file("0000000000.log").unwrap();
+    log.write_at(log.get_length().unwrap() * 3 / 4, b"damage")
+        .unwrap();
+    assert_eq!(backfill_all(&store, &chain), Ok(Vec::from_iter(2..19)));
 }

@@ -224,9 +224,13 @@ pub fn compare_with_chain(store: &HistoryStore, chain: &[FinalBlock]) -> Result<
     else {
         return Ok(());
     };
-    let heights = first_height..=final_height;
+    let gaps = store.list_missing_heights();
+    let is_stored = |height: u64| {
+        (first_height..=final_height).contains(&height)
+            || (height < first_height && !gaps.iter().any(|gap| gap.contains(&height)))
+    };
     for (height, expected) in (0..).zip(chain) {
-        let expected = heights.contains(&height).then_some(expected);
+        let expected = is_stored(height).then_some(expected);
         assert_eq!(
             store.read_block(height)?.as_ref(),
             expected,
@@ -261,10 +265,14 @@ pub fn compare_with_chain(store: &HistoryStore, chain: &[FinalBlock]) -> Result<
         let actual = store.find_transaction(&expected.entry.transaction.id())?;
         assert_eq!(
             actual.as_ref(),
-            heights.contains(&expected.height).then_some(expected)
+            is_stored(expected.height).then_some(expected)
         );
     }
-    transactions.retain(|stored| heights.contains(&stored.height));
+    let start_height = (0..=final_height)
+        .rev()
+        .take_while(|height| is_stored(*height))
+        .last();
+    transactions.retain(|stored| (start_height.unwrap()..=final_height).contains(&stored.height));
     for sender in (0..SENDER_COUNT).map(get_sender) {
         let expected = transactions
             .iter()

@@ -8,6 +8,7 @@ mod damage;
 mod deletion;
 mod fixture;
 mod packs;
+mod ranges;
 mod reads;
 mod recovery;
 mod retention;
