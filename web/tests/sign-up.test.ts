@@ -53,11 +53,11 @@ async function startService(sender: string, actionsPerDay: number, ...options: s
   );
 }
 
-async function requestAccount(url: string, public_key = SecretKey.generate().publicKey) {
+async function requestAccount(url: string, public_key = SecretKey.generate().publicKey, name?: string) {
   const response = await fetch(`${url}/sign-up`, {
     method: "POST",
     headers: { "content-type": "application/json" },
-    body: JSON.stringify({ public_key }),
+    body: JSON.stringify({ public_key, name }),
   });
   return { status: response.status, text: await response.text() };
 }
@@ -117,6 +117,14 @@ test("a retry after a lost response and a reload creates no second account", asy
   await clickButton(page, SIGN_UP_LABEL);
   await expectText(getField(page, "Items")).toBe("0");
   expect((await client.getAccountHistory("player2")).transactions).toHaveLength(1);
+});
+
+test("concurrent sign-ups with one key create one account", async () => {
+  await devnet.runCommand("account create registrar --allowance-us 5000000");
+  const [url, { publicKey }] = [await startService("registrar", 100), SecretKey.generate()];
+  const requests = ["ann", "bea", "cid", "dov"].map((name) => requestAccount(url, publicKey, name));
+  const statuses = (await Promise.all(requests)).map(({ status }) => status);
+  expect(statuses.sort()).toEqual([200, 409, 409, 409]);
 });
 
 test("the limit of an address, the limit of the role and a revocation refuse new accounts", async () => {

@@ -154,7 +154,30 @@ pub(crate) fn check_transaction(
                 .unwrap_or(transaction.action),
         });
     }
+    if rules.restricts_recovery_keys {
+        check_recovery_key(rules, transaction, &sender)?;
+    }
     Ok(sender)
+}
+
+/// A recovery key replaces the keys of its own account, whatever role that has.
+pub(crate) fn check_recovery_key(
+    rules: &Rules,
+    transaction: &SignedTransaction,
+    sender: &Account,
+) -> Result<(), Refusal> {
+    let is_misused = transaction.can_remove_keys()
+        && (sender.keys.iter()).any(|key| key.is_recovery() && has_signed(transaction, key))
+        && SystemAction::decode_under(rules, &transaction.action, &transaction.args)
+            .is_ok_and(|action| action.is_recovery(transaction.sender));
+    match is_misused {
+        true => Err(Refusal::Unauthorized {
+            account: transaction.sender,
+            contract: transaction.contract,
+            action: transaction.action,
+        }),
+        false => Ok(()),
+    }
 }
 
 /// A transaction of a lost block names an earlier incarnation, and so never runs again. Under rules
@@ -301,12 +324,9 @@ impl ChainState {
         transaction: &SignedTransaction,
         sender: &Account,
     ) -> Option<u64> {
-        check_max_cpu(
-            transaction,
-            self.epoch.get_rules().ok()?,
-            &self.epoch.parameters,
-        )
-        .ok()?;
+        let rules = self.epoch.get_rules().ok()?;
+        check_max_cpu(transaction, rules, &self.epoch.parameters).ok()?;
+        check_recovery_key(rules, transaction, sender).ok()?;
         check_incarnation(transaction, self.header.incarnation).ok()?;
         find_last_authorized_slot(transaction, sender)
             .filter(|slot| !sender.is_banned && *slot > self.header.slot)

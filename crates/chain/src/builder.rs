@@ -23,7 +23,7 @@ use self::scheduled_calls::ScheduledRun;
 use crate::abi_check::CheckedAbis;
 use crate::batch::{Attempt, Batch};
 use crate::execution::{
-    Environment, ExecutionError, TransactionRun, check_sponsor_exposure, run_transaction,
+    Environment, ExecutionError, TransactionRun, check_policy, run_transaction,
 };
 use crate::executor::Executor;
 use crate::lookahead::MAX_DRY_RUN_NS;
@@ -134,7 +134,8 @@ impl Batch for RecordedBatch {
             let id = transaction.id();
             return Err(InvalidBlock::UnexpectedScheduledCall { id }.into());
         }
-        check_sponsor_exposure(environment.rules, transaction, &sender).map_err(|refusal| {
+        let parameters = &environment.epoch.parameters;
+        check_policy(environment.rules, parameters, transaction, &sender).map_err(|refusal| {
             InvalidBlock::InvalidTransaction {
                 id: transaction.id(),
                 refusal: refusal.into(),

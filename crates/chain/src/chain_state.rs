@@ -12,7 +12,7 @@ use meterchain_types::{
 
 use crate::abi_check::find_abi_mismatch;
 use crate::authorization::check_transaction;
-use crate::execution::{PayerWindows, check_sponsor_exposure};
+use crate::execution::{PayerWindows, check_policy, is_exempt_revocation};
 use crate::{RecentHistory, records};
 
 /// The chain as of one block. Cloning is cheap.
@@ -119,11 +119,22 @@ impl ChainState {
         let Some(windows) = PayerWindows::read(rules, &self.state, transaction, &sender)? else {
             return self.describe_missing_offer(transaction).map(Err);
         };
-        if let Err(refusal) = check_sponsor_exposure(rules, transaction, &sender) {
+        if let Err(refusal) = check_policy(rules, parameters, transaction, &sender) {
             return Ok(Err(refusal));
         }
         (self.check_allowance(&windows, transaction.max_cpu_us))
             .map_err(|error| to_corruption(&transaction.get_payer(), error))
+    }
+
+    /// Returns whether `transaction` would remove a key of `sender` in the next block, and need no allowance.
+    pub fn is_exempt_revocation(
+        &self,
+        transaction: &Transaction,
+        sender: &Account,
+    ) -> Result<bool, LocalFault> {
+        (self.epoch.get_rules()).map_or(Ok(false), |rules| {
+            is_exempt_revocation(rules, &self.state, transaction, sender)
+        })
     }
 
     /// Returns the refusal of `transaction`, whose sponsor does not pay for it.

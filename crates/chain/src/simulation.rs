@@ -4,16 +4,16 @@ use meterchain_metering::{FuelBand, Recorder, RecorderConfig, TimeRange, TrialLi
 use meterchain_platform::Clocks;
 use meterchain_types::{
     Account, Authorization, ErrorCode, Hash, Input, KeyScheme, LocalFault, Receipt, Refusal, Rules,
-    SLOT_DURATION_US, SignedTransaction, Transaction, get_slot,
+    SLOT_DURATION_US, SignedTransaction, SystemAction, Transaction, get_slot,
 };
 use meterchain_vm::LogEntry;
 
 use crate::authorization::{check_max_cpu, check_options, compute_max_cpu_range};
 use crate::execution::{
-    Environment, ExecutionError, PayerWindows, TransactionOutput, execute_with_allowance,
-    find_sponsored_unpaid_us,
+    Environment, ExecutionError, PayerWindows, TransactionOutput, compute_repayment_us,
+    execute_with_allowance, find_sponsored_unpaid_us, select_unpaid_us,
 };
-use crate::{Chain, ChainState};
+use crate::{Chain, ChainState, MAX_ACCOUNT_KEYS};
 
 /// The predicted result of a transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -228,11 +228,21 @@ impl Chain {
                 }),
             }
         };
-        let unpaid_us =
-            find_sponsored_unpaid_us(rules, &head.state, transaction)?.unwrap_or(sender.unpaid_us);
+        let sponsored_unpaid_us = find_sponsored_unpaid_us(rules, &head.state, transaction)?;
+        let unpaid_us = select_unpaid_us(rules, sponsored_unpaid_us, &sender);
+        let margin_us = compute_recovery_margin_us(rules, transaction);
         let suggest_limit = |output: &TransactionOutput| {
-            (output.compute_safe_limit_us(rules, FuelBand::new(parameters), unpaid_us))
-                .clamp(minimum_us, maximum_us)
+            let compute_limit_us = |unpaid_us: u64| {
+                let extra_us = unpaid_us.saturating_add(margin_us);
+                output.compute_safe_limit_us(rules, FuelBand::new(parameters), extra_us)
+            };
+            let mut limit_us = compute_limit_us(unpaid_us);
+            // Only a bill reduces a debt, so a limit that no window can cover would lock the account.
+            if transaction.options.sponsor.is_none() && limit_us > sender.window.allowance_us {
+                limit_us =
+                    compute_limit_us(unpaid_us.min(compute_repayment_us(parameters, &sender)));
+            }
+            limit_us.clamp(minimum_us, maximum_us)
         };
 
         let output = if has_limit {
@@ -265,6 +275,18 @@ impl Chain {
             logs: output.logs,
         }))
     }
+}
+
+/// Returns the charge for the most keys that a thief can add before a recovery removes them.
+fn compute_recovery_margin_us(rules: &Rules, transaction: &Transaction) -> u64 {
+    let is_recovery = transaction.can_remove_keys()
+        && SystemAction::decode_under(rules, &transaction.action, &transaction.args)
+            .is_ok_and(|action| action.is_recovery(transaction.sender));
+    let price_ns = (rules.resources.as_ref())
+        .filter(|_| is_recovery && rules.has_key_index)
+        .map_or(0, |resources| resources.cold_keys.excess_ns);
+    let key_count = MAX_ACCOUNT_KEYS.try_into().unwrap_or(u64::MAX);
+    price_ns.saturating_mul(key_count).div_ceil(1_000)
 }
 
 /// Returns authorizations with the size and the price that those of `sender` will have. It assumes

@@ -141,7 +141,11 @@ fn main() -> ExitCode {
     }
     runtime::raise_open_file_limit();
     allocator::release_memory_only_when_idle();
-    match run_command(command, Output { is_json: json }) {
+    let output = Output {
+        is_json: json,
+        extra_fields: &[],
+    };
+    match run_command(command, output) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             logging::report_failure(log_format, &error);

@@ -5,21 +5,30 @@ use std::io::{Write, stdout};
 
 use anyhow::Context;
 use serde::Serialize;
+use serde_json::Value;
 
 /// The format that the user chose with `--json`.
 #[derive(Clone, Copy)]
 pub struct Output {
     pub is_json: bool,
+    /// Fields that a command adds to the JSON object which a shared step prints as its result.
+    pub extra_fields: &'static [(&'static str, Value)],
 }
 
 impl Output {
     /// Prints `value` with `--json`, and otherwise `text`.
     pub fn print_result(self, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
-        if self.is_json {
-            print_json(value)
-        } else {
-            print_text(text)
+        if !self.is_json {
+            return print_text(text);
         }
+        if self.extra_fields.is_empty() {
+            return print_json(value);
+        }
+        let mut document = serde_json::to_value(value)?;
+        for (name, value) in self.extra_fields {
+            document[name] = value.clone();
+        }
+        print_json(&document)
     }
 }
 

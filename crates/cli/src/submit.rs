@@ -39,7 +39,7 @@ pub struct SubmitOptions {
     /// The start of the five minutes in which the prepared transaction is valid: a delay such as
     /// 2h, or a time such as 2027-03-01T09:00:00Z [default: now]
     #[arg(long, value_name = "TIME", requires = "prepare")]
-    valid_from: Option<FutureTime>,
+    pub valid_from: Option<FutureTime>,
 }
 
 impl SubmitOptions {

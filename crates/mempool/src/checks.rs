@@ -231,7 +231,7 @@ fn check_room(
     origin: Origin,
     limits: StateLimits,
 ) -> Result<(), AdmissionResult> {
-    if origin != Origin::Relay {
+    if origin != Origin::Relay && !limits.is_revocation {
         (pool.check_windows(transaction)).map_err(AdmissionResult::Refused)?;
     }
     (pool.check_limits(transaction, limits)).map_err(AdmissionResult::Refused)
@@ -280,17 +280,21 @@ fn check_against_state(
     }
     let read_limits = || {
         let sender = state.get_account(&transaction.sender)?;
-        let slot = sender.and_then(|sender| state.find_last_valid_slot(transaction, &sender));
+        let slot =
+            (sender.as_ref()).and_then(|sender| state.find_last_valid_slot(transaction, sender));
         Ok((
             state.check_admission(transaction)?,
             read_sponsored_us(state, transaction)?,
             slot.unwrap_or(0),
+            sender.map_or(Ok(false), |sender| {
+                state.is_exempt_revocation(transaction, &sender)
+            })?,
         ))
     };
-    let (verdict, sponsored_us, last_valid_slot) =
+    let (verdict, sponsored_us, last_valid_slot, is_revocation) =
         read_limits().unwrap_or_else(|fault: LocalFault| {
             tracing::error!(%fault, "admission cannot read the final state");
-            (Err(Refusal::NotReady {}), 0, 0)
+            (Err(Refusal::NotReady {}), 0, 0, false)
         });
     let payer_us = match (verdict, origin) {
         (Ok(payer_us), Origin::Client) => Ok(Some(payer_us)),
@@ -316,5 +320,6 @@ fn check_against_state(
         payer_us,
         sponsored_us,
         last_valid_slot,
+        is_revocation,
     })
 }

@@ -339,6 +339,22 @@ impl Entries {
         })
     }
 
+    /// Like [`Self::check_limits`] for a revocation, which needs no allowance. The sender's other
+    /// transactions do not count, and it needs at most one for each key.
+    pub fn check_revocation(
+        &self,
+        config: &MempoolConfig,
+        transaction: &SignedTransaction,
+    ) -> Result<(), Refusal> {
+        let account = transaction.sender;
+        if self.bills.get_sender_totals(&account).key_change_count
+            >= meterchain_chain::MAX_ACCOUNT_KEYS
+        {
+            return Err(Refusal::PendingLimit { account });
+        }
+        (self.get_space(config)).check_limits(transaction, &SenderTotals::default())
+    }
+
     /// Adds `entry`, which must have passed [`Self::check_limits`] and whose id must have none.
     pub fn insert(&mut self, entry: Entry, lane: Lane, sponsored_us: u64) {
         let transaction = &entry.transaction;

@@ -135,6 +135,7 @@ impl Mempool {
                         let spare_copy = pool.entries.get_spare_copy(id);
                         pool.entries.remove(id);
                         let limits = StateLimits {
+                            is_revocation: false,
                             payer_us: None,
                             sponsored_us: read_sponsored_us(state, copy).unwrap_or(u64::MAX),
                             last_valid_slot: *slot,

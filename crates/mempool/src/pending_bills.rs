@@ -27,6 +27,8 @@ pub(crate) struct PendingBills {
 pub(crate) struct SenderTotals {
     pub pending_count: usize,
     pub pending_bytes: usize,
+    /// Those that can remove a key.
+    pub key_change_count: usize,
     /// The bills of those without a sponsor.
     own_us: u128,
 }
@@ -83,6 +85,7 @@ impl PendingBills {
         let bill_us = u128::from(transaction.max_cpu_us);
         let totals = self.senders.entry(transaction.sender).or_default();
         totals.pending_count += 1;
+        totals.key_change_count += usize::from(transaction.can_remove_keys());
         totals.pending_bytes += transaction.as_bytes().len();
         match transaction.options.sponsor {
             None => totals.own_us += bill_us,
@@ -98,6 +101,7 @@ impl PendingBills {
         if let Entry::Occupied(mut entry) = self.senders.entry(transaction.sender) {
             let totals = entry.get_mut();
             totals.pending_count -= 1;
+            totals.key_change_count -= usize::from(transaction.can_remove_keys());
             totals.pending_bytes -= transaction.as_bytes().len();
             if transaction.options.sponsor.is_none() {
                 totals.own_us -= bill_us;

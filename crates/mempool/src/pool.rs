@@ -27,6 +27,8 @@ pub(crate) struct StateLimits {
     /// What remains of the sender's limit with its sponsor.
     pub sponsored_us: u64,
     pub last_valid_slot: u64,
+    /// Whether it removes a key, which the calls of that key must not be able to prevent.
+    pub is_revocation: bool,
 }
 
 impl Pool {
@@ -68,6 +70,9 @@ impl Pool {
         transaction: &SignedTransaction,
         limits: StateLimits,
     ) -> Result<(), Refusal> {
+        if limits.is_revocation {
+            return self.entries.check_revocation(&self.config, transaction);
+        }
         // A pending body has passed this check once, so its block decides whether the allowance suffices.
         let payer_us =
             (limits.payer_us).filter(|_| !self.entries.contains_invalidated_body(transaction));

@@ -66,7 +66,7 @@ pub enum Refusal {
         action: Name,
     },
     #[error(
-        "account {account} has {unpaid_us} us of unpaid charges, which a sponsor would pay under this protocol version; send a call without a sponsor first"
+        "account {account} has {unpaid_us} us of unpaid charges, which this call would not repay; first send a call with the suggested max_cpu_us, and under protocol version 2 without a sponsor"
     )]
     UnpaidCharges {
         account: Name,

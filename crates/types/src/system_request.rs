@@ -189,3 +189,10 @@ impl SystemAction {
         }
     }
 }
+
+impl crate::Transaction {
+    /// Returns whether it calls one of the two actions of `system` that can remove a key.
+    pub fn can_remove_keys(&self) -> bool {
+        self.contract == Name::SYSTEM && matches!(self.action.as_str(), "remove_key" | "set_keys")
+    }
+}

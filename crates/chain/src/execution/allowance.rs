@@ -3,9 +3,12 @@
 use meterchain_metering::window::{WindowOverflow, compute_usage};
 use meterchain_state::StateReader;
 use meterchain_types::{
-    Account, LocalFault, Name, Refusal, Rules, Sponsorship, SystemAction, Transaction, UsageWindow,
+    Account, LocalFault, Name, Parameters, Refusal, Rules, SignedTransaction, Sponsorship,
+    SystemAction, Transaction, UsageWindow,
 };
 
+use super::is_exempt_revocation;
+use crate::authorization::check_recovery_key;
 use crate::records::{read_account, read_sponsored_unpaid_us, read_sponsored_usage};
 
 /// About one bill. Refusing less would lock out a player who has no allowance.
@@ -28,8 +31,12 @@ impl PayerWindows {
         sender: &Account,
     ) -> Result<Option<Self>, LocalFault> {
         let Some(sponsor_name) = transaction.options.sponsor else {
+            let mut payer = sender.window;
+            if is_exempt_revocation(rules, state, transaction, sender)? {
+                payer.allowance_us = u64::MAX;
+            }
             return Ok(Some(Self {
-                payer: sender.window,
+                payer,
                 player: None,
             }));
         };
@@ -116,9 +123,53 @@ pub(crate) fn find_sponsored_unpaid_us(
     .transpose()
 }
 
-/// Protects a sponsor from the sender's other debts under rules that would bill it for them. This is
-/// the policy of admission and of leaders, and no rule of validity.
-pub(crate) fn check_sponsor_exposure(
+/// Returns what the next bill of `sender` collects, given [`find_sponsored_unpaid_us`].
+pub(crate) fn select_unpaid_us(
+    rules: &Rules,
+    sponsored_unpaid_us: Option<u64>,
+    sender: &Account,
+) -> u64 {
+    match rules.has_sender_overdrafts {
+        true => 0,
+        false => sponsored_unpaid_us.unwrap_or(sender.unpaid_us),
+    }
+}
+
+/// Returns the part of a large debt that one call of `sender` offers to repay. It leaves the other
+/// half of the allowance for the call itself.
+pub(crate) fn compute_repayment_us(parameters: &Parameters, sender: &Account) -> u64 {
+    (sender.window.allowance_us / 2).min(parameters.max_transaction_cpu_us)
+}
+
+/// Refuses what the `rules` of an earlier version allow although it harms an account. This is the
+/// policy of admission and of leaders, and no rule of validity.
+pub(crate) fn check_policy(
+    rules: &Rules,
+    parameters: &Parameters,
+    transaction: &SignedTransaction,
+    sender: &Account,
+) -> Result<(), Refusal> {
+    check_sponsor_exposure(rules, transaction, sender)?;
+    if !rules.restricts_recovery_keys {
+        check_recovery_key(rules, transaction, sender)?;
+    }
+    // Calls with a low limit could otherwise add to a debt without using up the allowance.
+    let unpaid_us = select_unpaid_us(rules, None, sender);
+    let repayment_us = compute_repayment_us(parameters, sender);
+    let is_own_call = transaction.options.sponsor.is_none() && transaction.options.draw.is_none();
+    if unpaid_us > repayment_us
+        && transaction.max_cpu_us < repayment_us
+        && is_own_call
+        && transaction.runs_contract()
+    {
+        let account = transaction.sender;
+        return Err(Refusal::UnpaidCharges { account, unpaid_us });
+    }
+    Ok(())
+}
+
+/// Protects a sponsor from the sender's other debts under rules that would bill it for them.
+fn check_sponsor_exposure(
     rules: &Rules,
     transaction: &Transaction,
     sender: &Account,

@@ -103,9 +103,14 @@ impl<S: InputSource> Meter<S> {
         (self.reserved_fuel, self.is_reserved, self.stop_guard) = (u64::MAX, true, None);
     }
 
-    /// Makes the bill exactly `max_cpu_us`, so that neither a clock nor a resource can end the run.
-    pub fn fix_bill(&mut self) {
+    /// Caps the bill at `max_cpu_us`, so that neither a clock nor a resource can end the run.
+    pub fn cap_bill(&mut self) {
         (self.reserved_fuel, self.is_reserved) = (u64::MAX, true);
+    }
+
+    /// Like [`Self::cap_bill`], with a bill of exactly `max_cpu_us`.
+    pub fn fix_bill(&mut self) {
+        self.cap_bill();
         self.unpaid_us = self.max_cpu_us;
     }
 

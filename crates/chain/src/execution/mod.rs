@@ -12,6 +12,7 @@ mod meter;
 mod owed_call;
 mod required_cost;
 mod resources;
+mod revocation;
 mod scheduled_call;
 mod settlement;
 mod stop_guard;
@@ -33,12 +34,14 @@ use meterchain_vm::{Call, CodeUse, Engine, Execution, Halt, Host, LogEntry, Reso
 use parking_lot::Mutex;
 
 pub(crate) use self::allowance::{
-    PayerWindows, check_sponsor_exposure, compute_available_us, find_sponsored_unpaid_us,
+    PayerWindows, check_policy, compute_available_us, compute_repayment_us,
+    find_sponsored_unpaid_us, select_unpaid_us,
 };
 use self::host::TransactionHost;
 use self::meter::Meter;
 use self::required_cost::{compute_required_cost, describe_draw};
 pub(crate) use self::resources::ResourceCounter;
+pub(crate) use self::revocation::is_exempt_revocation;
 use self::settlement::{Settlement, StorageDeltas};
 use self::stop_guard::StopGuard;
 pub(crate) use self::system::create_account;
@@ -282,6 +285,10 @@ pub(crate) fn run_with_allowance<S: InputSource>(
     let mut storage_deltas = StorageDeltas::new(is_prepaid);
     let mut code_uses = Vec::new();
     let sponsored_unpaid_us = find_sponsored_unpaid_us(environment.rules, state, transaction)?;
+    let terms = BillingTerms {
+        unpaid_us: select_unpaid_us(environment.rules, sponsored_unpaid_us, &sender),
+        is_exempt: is_exempt_revocation(environment.rules, state, transaction, &sender)?,
+    };
     let verdict = match check_allowance(available_us, transaction) {
         Ok(()) => match find_abi_mismatch(state, transaction, environment.slot)? {
             Some((index, _)) => Err((
@@ -299,7 +306,7 @@ pub(crate) fn run_with_allowance<S: InputSource>(
             &mut storage_deltas,
             &mut code_uses,
             transaction,
-            sponsored_unpaid_us.unwrap_or(sender.unpaid_us),
+            terms,
             source,
         )
         .inspect_err(|_| state.abandoned_code_uses = std::mem::take(&mut code_uses))?,
@@ -322,8 +329,9 @@ pub(crate) fn run_with_allowance<S: InputSource>(
         sender,
         sponsor_name: transaction.options.sponsor,
         sponsored_unpaid_us,
-        allows_overdraft: environment.rules.has_sponsor_overdrafts
-            && transaction.options.sponsor.is_some(),
+        allows_overdraft: environment.rules.has_sender_overdrafts
+            || environment.rules.has_sponsor_overdrafts && transaction.options.sponsor.is_some(),
+        drops_unpaid: environment.rules.has_sender_overdrafts,
         contract: transaction.contract,
         storage_deltas,
     };
@@ -346,7 +354,7 @@ pub(crate) fn run_with_allowance<S: InputSource>(
 }
 
 /// R9: "A transaction is `rejected: allowance_exceeded` exactly when `max_cpu_us` exceeds its
-/// payer's available allowance."
+/// payer's available allowance, unless it is a revocation."
 pub(crate) fn check_allowance(
     available_us: Result<u64, WindowOverflow>,
     transaction: &SignedTransaction,
@@ -357,6 +365,14 @@ pub(crate) fn check_allowance(
     Ok(())
 }
 
+/// What the sender's account decides about a run's bill.
+struct BillingTerms {
+    /// What the bill collects besides its own resources.
+    unpaid_us: u64,
+    /// Whether it is a revocation, which `max_cpu_us` must not fail.
+    is_exempt: bool,
+}
+
 /// Returns the unsettled receipt, the reserved fuel and the required cost.
 fn run_action<S: InputSource>(
     environment: &Environment<'_>,
@@ -364,7 +380,7 @@ fn run_action<S: InputSource>(
     storage_deltas: &mut StorageDeltas,
     code_uses: &mut Vec<CodeUse>,
     transaction: &SignedTransaction,
-    unpaid_us: u64,
+    terms: BillingTerms,
     mut source: S,
 ) -> Result<(Receipt, Option<u64>, ResourceCost), ExecutionError<S::Error>> {
     let passkey_us = sum_passkey_prices(environment.rules, transaction).charge_us;
@@ -390,9 +406,12 @@ fn run_action<S: InputSource>(
         FuelBand::new(&environment.epoch.parameters),
         transaction.max_cpu_us,
         ResourceCounter::new(environment.rules, transaction),
-        unpaid_us,
+        terms.unpaid_us,
         stop_guard,
     );
+    if terms.is_exempt {
+        meter.cap_bill();
+    }
     let settlement_fuel = (transaction.options.draw.as_ref()).map(|terms| terms.max_fuel);
     if let Some(max_fuel) = settlement_fuel {
         meter.begin_settlement(max_fuel);

@@ -80,6 +80,8 @@ pub(super) struct Settlement {
     pub sponsored_unpaid_us: Option<u64>,
     /// Whether the payer is charged at once for the resources that the bill does not cover.
     pub allows_overdraft: bool,
+    /// Whether what earlier bills left unpaid is dropped.
+    pub drops_unpaid: bool,
     pub contract: Name,
     pub storage_deltas: StorageDeltas,
 }
@@ -135,8 +137,11 @@ impl Settlement {
             self.allows_overdraft && u64::from(receipt.resource_us) > receipt.cpu_us;
         let charged_us = receipt.charged_us();
         let charge = |window| add_charge(&window, self.slot, charged_us).map_err(ErrorCode::from);
-        let compute_unpaid_us = |previous_us: u64| {
-            (previous_us.saturating_add(receipt.resource_us.into())).saturating_sub(charged_us)
+        let compute_unpaid_us = |previous_us: u64| match self.drops_unpaid {
+            true => 0,
+            false => {
+                (previous_us.saturating_add(receipt.resource_us.into())).saturating_sub(charged_us)
+            }
         };
         let mut sender = self.sender;
         let mut payer_window = sender.window;

@@ -36,7 +36,12 @@ const SCATTER_MODULE: &str = r#"(module
       (br $next)))))"#;
 
 fn create_scatter_chain(parameters: Parameters) -> TestChain {
+    create_scatter_chain_under(Rules::LATEST, parameters)
+}
+
+fn create_scatter_chain_under(rules: &Rules, parameters: Parameters) -> TestChain {
     TestChain::with_genesis(|genesis| {
+        genesis.protocol_version = rules.version;
         genesis.parameters = parameters;
         genesis.contracts[2].code = wat::parse_str(SCATTER_MODULE).unwrap();
     })
@@ -111,7 +116,7 @@ fn limit_below_the_charge_for_the_transaction_is_refused_and_invalid() {
             .is_empty()
     );
     let (block, _) = chain.build_block(&[sign_with_limit(minimum_us)]);
-    assert_eq!(block.entries[0].receipt.charged_us(), minimum_us);
+    assert_eq!(block.entries[0].receipt.cpu_us, minimum_us);
     let verdict = check_rebuilt(&chain, &block, |entry| {
         entry.transaction = sign_with_limit(minimum_us - 1);
         entry.receipt.cpu_us -= 1;
@@ -169,7 +174,8 @@ fn run_stops_once_its_resources_pass_the_limit() {
 
 #[test]
 fn resources_within_a_reservation_never_fail_and_are_collected_later() {
-    let mut chain = create_scatter_chain(Parameters::for_capacity(6_000));
+    // From version 6 on they are an overdraft, which `debts` tests.
+    let mut chain = create_scatter_chain_under(Rules::V5, Parameters::for_capacity(6_000));
     let heavy = chain.run_transaction(create_scatter_call(&chain, (10, 2, 350_000), 60));
     assert_eq!((heavy.error_code, heavy.cpu_us), (None, 60));
     let unpaid_us = chain.get_account("player0").unpaid_us;

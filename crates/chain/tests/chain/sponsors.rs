@@ -222,7 +222,7 @@ fn create_underpaid_call(chain: &TestChain) -> Transaction {
 
 #[test]
 fn sponsor_pays_nothing_that_the_player_left_unpaid_elsewhere() {
-    let mut chain = TestChain::default();
+    let mut chain = TestChain::with_rules(Rules::V5);
     set_sponsorship(&mut chain, Some(100_000));
     let roll = |chain: &mut TestChain| {
         let script = [Reserve(10_000), Draw(1)];
@@ -244,7 +244,7 @@ fn get_sponsored_unpaid_us(chain: &TestChain) -> u64 {
 
 #[test]
 fn sponsor_pays_what_its_own_bills_left_unpaid_under_version_4() {
-    for next_rules in [Rules::V4, Rules::LATEST] {
+    for (next_rules, is_collected) in [(Rules::V4, true), (Rules::V5, true), (Rules::V6, false)] {
         let mut chain = TestChain::with_rules(Rules::V4);
         set_sponsorship(&mut chain, Some(100_000));
         let receipt = chain.run_transaction(add_sponsor(create_underpaid_call(&chain), 500));
@@ -263,7 +263,10 @@ fn sponsor_pays_what_its_own_bills_left_unpaid_under_version_4() {
             max_cpu_us,
             ..transaction
         });
-        assert_eq!(receipt.cpu_us, unpaid_us + u64::from(receipt.resource_us));
+        assert_eq!(
+            receipt.cpu_us.saturating_sub(receipt.resource_us.into()) == unpaid_us,
+            is_collected
+        );
         assert_eq!(get_sponsored_unpaid_us(&chain), 0);
     }
 }

@@ -9,7 +9,7 @@ use meterchain_types::{
 
 use crate::call::Call;
 use crate::options::{Network, get_majority};
-use crate::output::Output;
+use crate::output::{Output, print_text};
 use crate::public_key::{KeyText, generate_seed};
 use crate::submit::{Checks, SubmitOptions};
 use crate::time::{FutureTime, format_slot_time};
@@ -149,7 +149,7 @@ pub struct RemovedKey {
 }
 
 impl ChangeCommand {
-    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+    pub async fn run(self, mut output: Output) -> anyhow::Result<()> {
         let submit = self.get_submit_options();
         let network = &submit.network.connect().await?;
         let mut recovery_link = None;
@@ -170,11 +170,22 @@ impl ChangeCommand {
                 (*name, details.to_action(*name, network).await?)
             }
             Self::Recover(Change { name, details, .. }) if let Some(page_url) = &details.link => {
-                let expiry_slot = details
-                    .expiry
-                    .resolve_slot(network.client.get_current_slot())?;
+                let current_slot = network.client.get_current_slot();
+                let expiry_slot = details.expiry.resolve_slot(current_slot)?;
+                if let Some(time) = submit.valid_from {
+                    anyhow::ensure!(
+                        time.resolve_slot(current_slot)? < expiry_slot,
+                        "the link would expire at {}, before --valid-from; give a later --expires",
+                        format_slot_time(expiry_slot)
+                    );
+                }
                 let (action, link) =
                     prepare_recovery_link(network, *name, page_url, expiry_slot).await?;
+                let fields = [
+                    ("link", link.as_str().into()),
+                    ("expiry_slot", expiry_slot.into()),
+                ];
+                output.extra_fields = Vec::from(fields).leak();
                 recovery_link = Some((link, expiry_slot));
                 (details.sender, action)
             }
@@ -193,10 +204,10 @@ impl ChangeCommand {
         submit
             .execute_call(network, call, Checks::default(), output)
             .await?;
-        recovery_link.map_or(Ok(()), |(link, expiry_slot)| {
+        recovery_link.filter(|_| !output.is_json).map_or(Ok(()), |(link, expiry_slot)| {
             let expiry = format_slot_time(expiry_slot);
             let text = format!("give this link only to the player; it controls the account until it is used, or until {expiry}\n{link}");
-            output.print_result(&serde_json::json!({ "link": link, "expiry_slot": expiry_slot }), text)
+            print_text(text)
         })
     }
 
@@ -234,18 +245,43 @@ async fn prepare_recovery_link(
         "--link: expected the URL of the game's page without a fragment, such as https://game.example/game"
     );
     let seed = generate_seed(&mut rand::rng());
+    let key = AccountKey::recovery(SecretKey::from_seed(seed).public_key(), expiry_slot);
+    if Rules::find(version).is_some_and(|rules| !rules.has_exempt_revocations) {
+        check_redemption_cost(network, account, key.public_key).await?;
+    }
     let action = SystemAction::SetKeys {
         account,
-        keys: vec![AccountKey::recovery(
-            SecretKey::from_seed(seed).public_key(),
-            expiry_slot,
-        )],
+        keys: vec![key],
         threshold: 1,
     };
     Ok((
         action,
         format!("{page_url}#recover={account}:{}", hex::encode(seed)),
     ))
+}
+
+/// Fails if `account` could never pay for making `public_key` its only key.
+async fn check_redemption_cost(
+    network: &Network,
+    account: Name,
+    public_key: PlayerKey,
+) -> anyhow::Result<()> {
+    let (keys, threshold) = (vec![AccountKey::full(public_key)], 1);
+    let redemption = Call::system(
+        account,
+        &SystemAction::SetKeys {
+            account,
+            keys,
+            threshold,
+        },
+    );
+    let required_us = redemption.estimate_max_cpu_us(&network.client).await?;
+    let allowance_us = network.get_account(account).await?.cpu.allowance_us;
+    anyhow::ensure!(
+        required_us <= allowance_us,
+        "{account} has an allowance of {allowance_us} us, and needs {required_us} us to redeem a link before protocol version 6; run `account set-allowance` first"
+    );
+    Ok(())
 }
 
 impl Change<Creation> {

@@ -93,6 +93,7 @@ impl SignUpOptions {
             trusted_proxies: self.trusted_proxies,
             limit: Mutex::new(limit),
             name_locks: Mutex::default(),
+            key_locks: Mutex::default(),
             network: Mutex::new(Arc::new(network)),
             network_options: self.network,
         };
@@ -333,7 +334,22 @@ struct Service {
     accounts_per_hour: Option<u64>,
     trusted_proxies: Vec<TrustedProxy>,
     limit: Mutex<AddressLimit>,
-    name_locks: Mutex<HashMap<Name, Weak<Mutex<()>>>>,
+    name_locks: LockTable<Name>,
+    key_locks: LockTable<PlayerKey>,
+}
+
+type LockTable<K> = Mutex<HashMap<K, Weak<Mutex<()>>>>;
+
+async fn acquire_lock<K: Eq + std::hash::Hash>(
+    table: &LockTable<K>,
+    key: K,
+) -> OwnedMutexGuard<()> {
+    let mut locks = table.lock().await;
+    locks.retain(|_, lock| lock.strong_count() > 0);
+    let lock = locks.get(&key).and_then(Weak::upgrade).unwrap_or_default();
+    locks.insert(key, Arc::downgrade(&lock));
+    drop(locks);
+    lock.lock_owned().await
 }
 
 impl Service {
@@ -409,16 +425,6 @@ impl Service {
             daily_count,
             available_count,
         })
-    }
-
-    /// Makes concurrent requests for `name` wait for one creation.
-    async fn lock_name(&self, name: Name) -> OwnedMutexGuard<()> {
-        let mut locks = self.name_locks.lock().await;
-        locks.retain(|_, lock| lock.strong_count() > 0);
-        let lock = locks.get(&name).and_then(Weak::upgrade).unwrap_or_default();
-        locks.insert(name, Arc::downgrade(&lock));
-        drop(locks);
-        lock.lock_owned().await
     }
 
     async fn ensure_account(
@@ -542,10 +548,14 @@ async fn create_account(
         let name = request
             .resolve_name()
             .map_err(SignUpError::InvalidRequest)?;
-        let name_guard = service.lock_name(name).await;
+        // A concurrent request with the same name or key must see this one's account.
+        let guards = (
+            acquire_lock(&service.name_locks, name).await,
+            acquire_lock(&service.key_locks, public_key).await,
+        );
         // The task outlives a request that is abandoned, as its transaction does.
         let task = tokio::spawn(async move {
-            let _name_guard = name_guard;
+            let _guards = guards;
             (service.ensure_account(name, AccountKey::full(public_key), address)).await
         });
         task.await?

@@ -71,6 +71,10 @@ pub async fn read_replaced_state(network: &Network, call: &Call) -> anyhow::Resu
                 json!(contract.map(|contract| contract.is_paused)),
             )])
         }
+        SystemAction::SetDrawKeys { .. } => {
+            let chain = network.client.get_chain().await?;
+            create_state([("has_draw_keys", chain.has_draw_keys.into())])
+        }
         _ => ReplacedState::new(),
     })
 }
@@ -233,19 +237,25 @@ fn describe_account(action: &SystemAction, account: &Account) -> ReplacedState {
     state
 }
 
-/// Session keys come and go without affecting who controls the account.
+/// Session keys come and go without affecting who controls the account, but a recovery key controls it.
 fn describe_full_keys(account: &Account) -> ReplacedState {
     let full_keys = account
         .keys
         .iter()
         .filter(|key| key.scope == KeyScope::Full);
-    create_state([
+    let mut state = create_state([
         (
             "full_keys",
             full_keys.map(|key| json!(key.public_key)).collect(),
         ),
         ("threshold", account.threshold.into()),
-    ])
+    ]);
+    let recovery_keys = account.keys.iter().filter(|key| key.is_recovery());
+    let recovery_keys = Vec::from_iter(recovery_keys.map(|key| json!(key.public_key)));
+    if !recovery_keys.is_empty() {
+        state.insert("recovery_keys".to_owned(), recovery_keys.into());
+    }
+    state
 }
 
 /// Fails unless the state that `call` replaces is still `expected`.

@@ -56,7 +56,7 @@ impl StateCommand {
 }
 
 /// With `--json`, the entries are an array in one document that also names the block.
-async fn dump_state(source: &SnapshotSource, Output { is_json }: Output) -> anyhow::Result<()> {
+async fn dump_state(source: &SnapshotSource, Output { is_json, .. }: Output) -> anyhow::Result<()> {
     let (height, state_root) = (
         source.manifest.header().height,
         source.manifest.header().state_root,

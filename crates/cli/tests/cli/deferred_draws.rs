@@ -88,6 +88,8 @@ fn upgrade_at_a_later_height_names_the_command_that_deals() {
     });
     deploy_dice(&devnet);
     (devnet.run_command(&format_guess(0))).expect_failure("draw_keys_missing");
+    devnet.run_json("epoch deal --prepare deal.json --devnet net");
     devnet.run_json("epoch deal --devnet net");
     roll_die(&devnet, 0);
+    (devnet.run_command("tx submit deal.json --devnet net")).expect_failure("stale: has_draw_keys");
 }

@@ -128,6 +128,43 @@ fn prepared_grant_reaches_no_key_that_was_added_meanwhile() {
     }
 }
 
+const LINK_OPTIONS: &str = "--link https://game.example/game --devnet net";
+
+#[test]
+fn prepared_grant_lists_a_recovery_key() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let recovery = devnet.run_json(&format!("account recover player0 {LINK_OPTIONS}"));
+    assert!(
+        recovery["link"].is_string() && recovery["receipt"].is_object(),
+        "{recovery}"
+    );
+    devnet.run_json("account allow-deploy player0 --prepare grant.json --devnet net");
+    let account = devnet.get_json("p0", "/v1/accounts/player0");
+    let public_key = account["keys"][0]["public_key"].as_str().unwrap();
+    let summary = devnet.run_command("tx show grant.json").expect_success();
+    assert!(summary.stdout.contains(public_key), "{}", summary.stdout);
+
+    devnet.run_json(&format!("account recover player0 {LINK_OPTIONS}"));
+    (devnet.run_command("tx submit grant.json --devnet net"))
+        .expect_failure("stale: recovery_keys");
+}
+
+#[test]
+fn link_that_cannot_be_redeemed_replaces_no_key() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 2 --protocol-version 5");
+    devnet.run_json("account set-allowance player0 0 --devnet net");
+    let get_keys = || devnet.get_json("p0", "/v1/accounts/player0")["keys"].take();
+    let keys = get_keys();
+    (devnet.run_command(&format!("account recover player0 {LINK_OPTIONS}")))
+        .expect_failure("account set-allowance");
+    assert_eq!(get_keys(), keys);
+    let late_options = "--prepare late.json --valid-from 30h";
+    (devnet.run_command(&format!(
+        "account recover player1 {LINK_OPTIONS} {late_options}"
+    )))
+    .expect_failure("--expires");
+}
+
 #[test]
 fn signed_change_of_keys_or_rights_does_not_undo_a_later_recovery() {
     let devnet = TestDevnet::start("--producers 1 --accounts 1");

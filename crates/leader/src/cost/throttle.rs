@@ -5,8 +5,8 @@
 
 use ahash::HashMap;
 use meterchain_types::{
-    Block, EpochConfig, ErrorCode, Name, Outcome, Refusal, SignedTransaction, Transaction,
-    TransactionId, TransactionOptions,
+    Block, EpochConfig, ErrorCode, Name, Outcome, PlayerKeyId, Refusal, SignedTransaction,
+    Transaction, TransactionId, TransactionOptions,
 };
 
 use super::{ActionKey, get_action_key};
@@ -28,8 +28,17 @@ const MAX_ADMISSION_FUEL: u64 = 6_000_000;
 /// Unused admission budget accumulates for this many slots.
 const BURST_SLOTS: i128 = 30;
 
-/// A sender with this many distinct rejected actions is throttled in all of its actions.
+/// A signer with this many distinct rejected actions is throttled in all of its actions.
 const MAX_ACTION_COUNT: usize = 4;
+/// A sender with this many is throttled whoever signs, so that new session keys gain nothing.
+const MAX_SENDER_ACTION_COUNT: usize = 4 * MAX_ACTION_COUNT;
+
+/// The first key that has signed a transaction.
+type Signer = Option<PlayerKeyId>;
+
+fn get_signer(transaction: &SignedTransaction) -> Signer {
+    (transaction.authorizations().first()).map(|signer| signer.public_key.id)
+}
 
 /// An action, with the sponsor and the ABI fingerprint of its call.
 type ExternalKey = (ActionKey, TransactionOptions);
@@ -43,8 +52,8 @@ fn get_external_key(transaction: &Transaction) -> Option<ExternalKey> {
 }
 
 struct Record<K> {
-    /// The keys of the rejected transactions.
-    keys: Vec<K>,
+    /// The keys of the rejected transactions, with their signers.
+    keys: Vec<(K, Signer)>,
     /// The first [`MIN_REJECTION_COUNT`] of them. One can be reported by a run and by its receipt.
     ids: Vec<TransactionId>,
     unpaid_fuel: u64,
@@ -54,8 +63,12 @@ struct Record<K> {
 }
 
 impl<K: PartialEq> Record<K> {
-    fn covers_key(&self, key: &K) -> bool {
-        self.keys.len() == MAX_ACTION_COUNT || self.keys.contains(key)
+    /// A session key can cause rejections only within its scope, so they reach no other key's other calls.
+    fn covers_key(&self, key: &K, signer: Signer) -> bool {
+        let signed_keys = self.keys.iter().filter(|(_, other)| *other == signer);
+        self.keys.len() == MAX_SENDER_ACTION_COUNT
+            || signed_keys.count() == MAX_ACTION_COUNT
+            || self.keys.iter().any(|(other, _)| other == key)
     }
 }
 
@@ -80,18 +93,23 @@ impl<K: PartialEq> Records<K> {
         if record.ids.len() < MIN_REJECTION_COUNT {
             record.ids.push(transaction.id());
         }
-        if !record.covers_key(&key) {
-            record.keys.push(key);
+        let signer = get_signer(transaction);
+        if !record.covers_key(&key, signer) {
+            record.keys.push((key, signer));
         }
         record.unpaid_fuel = record.unpaid_fuel.saturating_add(fuel);
         record.max_fuel = record.max_fuel.max(fuel);
         record.last_rejection_slot = slot;
     }
 
-    /// Returns the record of `sender` if it throttles the calls with `key`.
-    fn find_throttling(&self, sender: &Name, key: &K) -> Option<&Record<K>> {
-        (self.0.get(sender))
-            .filter(|record| record.ids.len() == MIN_REJECTION_COUNT && record.covers_key(key))
+    /// Returns the record that throttles `transaction`, which has `key`. An owner can always remove
+    /// a key, and the rejection of that runs no code.
+    fn find_throttling(&self, transaction: &SignedTransaction, key: &K) -> Option<&Record<K>> {
+        (self.0.get(&transaction.sender)).filter(|record| {
+            record.ids.len() == MIN_REJECTION_COUNT
+                && record.covers_key(key, get_signer(transaction))
+                && !transaction.can_remove_keys()
+        })
     }
 
     fn remove_expired(&mut self, slot: u64, lifetime_slots: u64) {
@@ -127,7 +145,8 @@ impl Throttle {
         let refill_fuel = i128::from(self.refill_fuel);
         self.available_fuel =
             (self.available_fuel).map(|fuel| (fuel + refill_fuel).min(BURST_SLOTS * refill_fuel));
-        for entry in block.entries.iter() {
+        // The chain creates the unsigned entries, so their sender has no say in their outcome.
+        for entry in (block.entries.iter()).filter(|entry| !entry.transaction.is_unsigned()) {
             let (sender, fuel) = (entry.transaction.sender, entry.receipt.fuel);
             if entry.receipt.outcome() != Outcome::Rejected {
                 if let Some(record) = self.records.0.get_mut(&sender) {
@@ -152,6 +171,9 @@ impl Throttle {
         fuel: u64,
         slot: u64,
     ) {
+        if transaction.is_unsigned() {
+            return;
+        }
         let is_external = error_code == ErrorCode::AbiMismatch
             || error_code == ErrorCode::AllowanceExceeded && transaction.options.sponsor.is_some();
         match get_external_key(transaction).filter(|_| is_external) {
@@ -166,20 +188,16 @@ impl Throttle {
         self.records.0.is_empty() && self.external_records.0.is_empty()
     }
 
-    pub fn is_throttled(&self, transaction: &Transaction) -> bool {
+    pub fn is_throttled(&self, transaction: &SignedTransaction) -> bool {
         self.get_throttled_fuel(transaction).is_some()
             || get_external_key(transaction).is_some_and(|key| {
-                (self
-                    .external_records
-                    .find_throttling(&transaction.sender, &key))
-                .is_some()
+                (self.external_records.find_throttling(transaction, &key)).is_some()
             })
     }
 
     /// Returns the fuel estimate for `transaction` if its sender's own rejections throttle it.
-    fn get_throttled_fuel(&self, transaction: &Transaction) -> Option<u64> {
-        let record =
-            (self.records).find_throttling(&transaction.sender, &get_action_key(transaction))?;
+    fn get_throttled_fuel(&self, transaction: &SignedTransaction) -> Option<u64> {
+        let record = (self.records).find_throttling(transaction, &get_action_key(transaction))?;
         Some(record.max_fuel)
     }
 
@@ -187,7 +205,7 @@ impl Throttle {
         usize::from(estimated_fuel > self.refill_fuel)
     }
 
-    pub fn check_budget(&self, transaction: &Transaction) -> Result<(), Refusal> {
+    pub fn check_budget(&self, transaction: &SignedTransaction) -> Result<(), Refusal> {
         let is_exhausted = |fuel| self.available_fuel[self.select_bucket(fuel)] <= 0;
         if self
             .get_throttled_fuel(transaction)
@@ -198,7 +216,7 @@ impl Throttle {
                 contract,
                 action,
                 ..
-            } = *transaction;
+            } = *transaction.body();
             return Err(Refusal::SenderThrottled {
                 account,
                 contract,
@@ -208,7 +226,7 @@ impl Throttle {
         Ok(())
     }
 
-    pub fn consume_budget(&mut self, transaction: &Transaction) {
+    pub fn consume_budget(&mut self, transaction: &SignedTransaction) {
         if let Some(fuel) = self.get_throttled_fuel(transaction) {
             self.available_fuel[self.select_bucket(fuel)] -= i128::from(fuel);
         }
@@ -250,5 +268,33 @@ mod tests {
         throttle.apply_final(&chain.append_block(&[]), &chain.head.epoch);
         throttle.check_budget(&heavy).unwrap_err();
         throttle.check_budget(&light).unwrap();
+    }
+
+    #[test]
+    fn rejections_of_one_key_throttle_neither_other_keys_nor_a_removal() {
+        let chain = TestChain::default();
+        let mut throttle = Throttle::new(&chain.head.epoch);
+        let sign_call = |key_name, contract, action| {
+            let transaction = chain.create_transaction("player0", contract, action, Vec::new());
+            chain.sign_with_keys(transaction, &[key_name])
+        };
+        let reject_calls = |throttle: &mut Throttle, key_name, contract| {
+            for action in ["a", "b", "c", "d"] {
+                let call = sign_call(key_name, contract, action);
+                throttle.record_rejection(&call, ErrorCode::ArithmeticOverflow, 1_000, 0);
+            }
+        };
+        reject_calls(&mut throttle, "session", "dice");
+        assert!(throttle.is_throttled(&sign_call("session", "dice", "e")));
+        assert!(throttle.is_throttled(&sign_call("player0", "dice", "a")));
+        assert!(!throttle.is_throttled(&sign_call("player0", "arcade", "roll")));
+
+        for (key_name, contract) in [("player0", "cards"), ("third", "chess"), ("fourth", "go")] {
+            reject_calls(&mut throttle, key_name, contract);
+        }
+        assert!(throttle.is_throttled(&sign_call("fifth", "arcade", "roll")));
+        for action in ["remove_key", "set_keys"] {
+            assert!(!throttle.is_throttled(&sign_call("player0", "system", action)));
+        }
     }
 }

@@ -242,6 +242,31 @@ fn window_applies_before_the_signature_check_but_not_to_followers_or_other_sende
 }
 
 #[test]
+fn backlog_of_a_sender_does_not_hold_back_the_removal_of_its_key() {
+    use meterchain_types::{AccountKey, SystemAction};
+
+    let mut node = TestNode::with_defaults();
+    let public_key = meterchain_testkit::derive_full_key("session").public_key;
+    let key = AccountKey::session(public_key, get_player_name(1), u64::MAX);
+    node.execute_system_action(get_player_name(0), SystemAction::AddKey { key });
+    submit_pending(&node, &node.sign_calls([0; 20], "play"));
+    (0..3).for_each(|_| node.advance_slots(1));
+    assert_eq!(
+        node.submit_batch(&[node.sign_call(0, "play")]),
+        ["pending_limit"]
+    );
+    let removal = SystemAction::RemoveKey {
+        public_key: public_key.id,
+    };
+    let removals = Vec::from_iter((0..33).map(|_| node.sign_system_action(0, &removal, 200)));
+    let codes = node.submit_batch(&removals);
+    assert_eq!(
+        (&codes[..32], codes[32]),
+        (&["pending"; 32][..], "pending_limit")
+    );
+}
+
+#[test]
 #[should_panic(expected = "known issue: accepted calls expire in a backlog")]
 fn known_issue_pool_accepts_no_more_than_blocks_can_hold_before_the_expiry() {
     let mut node = TestNode::with_defaults();

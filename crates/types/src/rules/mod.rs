@@ -79,6 +79,12 @@ pub struct Rules {
     pub has_allowance_roles: bool,
     /// Whether a sponsor is charged at once for the resources that a bill does not cover.
     pub has_sponsor_overdrafts: bool,
+    /// Whether every payer is. Nothing then stays unpaid, and what an earlier version left is dropped.
+    pub has_sender_overdrafts: bool,
+    /// Whether the removal of a key and the redemption of a recovery link need no allowance.
+    pub has_exempt_revocations: bool,
+    /// Whether a recovery key signs only the replacement of its own account's keys.
+    pub restricts_recovery_keys: bool,
     /// Whether contracts can commit tickets, which the chain settles from a threshold seed.
     pub has_deferred_draws: bool,
     /// Whether settlements have format 5: a ticket keeps its caller and stays pending until an attempt
@@ -135,6 +141,9 @@ impl Rules {
         has_key_index: false,
         has_allowance_roles: false,
         has_sponsor_overdrafts: false,
+        has_sender_overdrafts: false,
+        has_exempt_revocations: false,
+        restricts_recovery_keys: false,
         ends_sponsorship_on_recovery: false,
         rejects_every_overflow: false,
         owed_call_limits: None,
@@ -176,6 +185,9 @@ impl Rules {
         has_key_index: false,
         has_allowance_roles: false,
         has_sponsor_overdrafts: false,
+        has_sender_overdrafts: false,
+        has_exempt_revocations: false,
+        restricts_recovery_keys: false,
         ends_sponsorship_on_recovery: false,
         rejects_every_overflow: false,
         owed_call_limits: None,
@@ -253,6 +265,9 @@ impl Rules {
     /// Protocol version 6.
     pub const V6: &'static Self = &Self {
         version: 6,
+        has_sender_overdrafts: true,
+        has_exempt_revocations: true,
+        restricts_recovery_keys: true,
         scheduled_calls: Some(ScheduleRules::V6),
         has_sponsored_settlements: true,
         has_complete_receipt_tree: true,

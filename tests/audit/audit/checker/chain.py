@@ -212,6 +212,8 @@ class ChainModel:
         check_leading_calls(report, transaction, receipt)
         check_resources(report, header.protocol_version, self.epochs.current, transaction, receipt)
         unpaid_us = self.unpaid_us[get_debt_key(header, transaction)]
+        if header.protocol_version >= 6:  # It drops what earlier versions left unpaid.
+            unpaid_us = 0
         if transaction.is_postponement:  # It collects the CPU time of the rejected attempt.
             unpaid_us = transaction.max_cpu_us
         check_bill(report, self.epochs.current, transaction, receipt, unpaid_us)
@@ -260,6 +262,9 @@ class ChainModel:
         )
         is_over_allowance = transaction.max_cpu_us > available_us
         is_correct = is_over_allowance == (receipt.error_code == "allowance_exceeded")
+        if is_over_allowance and self.keys.is_revocation(header, transaction):
+            # It needs the allowance only if it would fail, which `keys` does not predict.
+            is_correct = receipt.error_code in (None, "allowance_exceeded")
         template = "error_code is {} with {} us available: {}"
         report.require(
             Promise.REFUSALS, is_correct, template, receipt.error_code, available_us, transaction
@@ -270,7 +275,7 @@ class ChainModel:
             has_own_debt = self.unpaid_us[None, transaction.sender] > 0
             report.coverage["sponsored receipts of senders with unpaid_us"] += has_own_debt
         is_charged = receipt.outcome != "rejected"
-        allows_overdraft = is_charged and sponsor is not None and header.protocol_version >= 5
+        allows_overdraft = is_charged and header.protocol_version >= (5 if sponsor else 6)
         has_overdraft = allows_overdraft and receipt.resource_us > receipt.cpu_us
         template = "{}: has_overdraft"
         report.require_equal(
@@ -283,6 +288,8 @@ class ChainModel:
                 self.sponsors.windows[sponsor, transaction.sender].charge_bill(slot, charged_us)
             key = get_debt_key(header, transaction)
             self.unpaid_us[key] = max(0, self.unpaid_us[key] + receipt.resource_us - charged_us)
+            if header.protocol_version >= 6:
+                self.unpaid_us[key] = 0
             if window.scaled_usage * WINDOW_SLOTS >= 2**64:
                 report.coverage["charges beyond 64-bit window arithmetic"] += 1
         report.require_equal(

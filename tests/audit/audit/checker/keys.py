@@ -10,6 +10,7 @@ from audit.checker.scopes import covers_calls, parse_scope
 from audit.record import Json
 
 BACKFILL_ACCOUNT_COUNT = 1_024
+RECOVERY_SCOPE = ("system:set_keys",)
 
 
 @dataclass(frozen=True, slots=True)
@@ -94,6 +95,17 @@ class KeyModel:
         self.report.require(
             Promise.RECONFIGURATION, is_authorized, template, header.height, transaction
         )
+
+    def is_revocation(self, header: Header, transaction: Transaction) -> bool:
+        """Returns whether `transaction` removes keys of its sender or redeems its recovery key."""
+        if header.protocol_version < 6 or transaction.contract != "system" or transaction.sponsor:
+            return False
+        reader = Reader(transaction.args)
+        if transaction.action != "set_keys" or reader.read_name() != transaction.sender:
+            return transaction.action == "remove_key"
+        keys = self.get_authority(transaction.sender).keys
+        has_link = any(key.session and key.session[0] == RECOVERY_SCOPE for key in keys)
+        return has_link or read_authority(reader).keys < keys
 
     def set_authority(self, header: Header, name: str, authority: Authority) -> None:
         self.histories.setdefault(name, []).append((header.height, authority))
