@@ -1,7 +1,8 @@
 //! Positions and caches when a recovery has given heights to other blocks.
 
 use meterchain_api::SyncPhase;
-use meterchain_testkit::TestChain;
+use meterchain_chain::BlockBuilder;
+use meterchain_testkit::{TestChain, derive_producer_keys};
 use meterchain_types::{FinalBlock, Rules};
 use serde_json::json;
 
@@ -16,6 +17,24 @@ pub fn format_reference(block: &FinalBlock) -> String {
 fn append_rolls(chain: &mut TestChain, block_count: usize) -> Vec<FinalBlock> {
     let append_roll = |_| chain.append_final_block(&[chain.sign_roll("player0")]);
     (0..block_count).map(append_roll).collect()
+}
+
+/// A resumed chain skips views, so that it repeats no seed. The block has no certificate.
+fn append_block_in_later_view(chain: &mut TestChain) -> FinalBlock {
+    let mut context = chain.get_next_context();
+    context.view += 1;
+    let leader = chain.head.schedule.get_leader(context.view).unwrap();
+    let (keys, clocks) = (
+        derive_producer_keys(leader.name.as_str()),
+        chain.clocks.clone(),
+    );
+    let builder = BlockBuilder::new(&chain.chain, &chain.head, context, &keys, clocks);
+    let (block, _) = builder.unwrap().seal().unwrap();
+    chain.apply_block(&block).unwrap();
+    FinalBlock {
+        block,
+        certificate: None,
+    }
 }
 
 /// Returns blocks on top of the head that the server never gets. Its next block has a later slot.
@@ -124,7 +143,8 @@ fn snapshot_of_another_branch_ends_feeds_and_empties_the_caches() {
         server.get_json("/v1/blocks/1").await;
 
         live_chain.next_slot = server.chain.next_slot;
-        let blocks = append_rolls(&mut live_chain, 42);
+        let mut blocks = vec![append_block_in_later_view(&mut live_chain)];
+        blocks.extend(append_rolls(&mut live_chain, 41));
         server.chain = live_chain;
         server.install_snapshot(&blocks);
         for path in ["/v1/blocks/1", "/v1/blocks/40"] {
