@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use meterchain_consensus::ViewContext;
 use meterchain_leader::turn::Schedule;
-use meterchain_types::timing::{MIN_BUILD_TIME, Now, PARENT_TIMEOUT};
+use meterchain_types::timing::{MIN_BUILD_TIME, Now, PARENT_TIMEOUT, STEP_TIME};
 use meterchain_types::{Hash, PublicKey};
 use tokio::sync::oneshot;
 
@@ -164,8 +164,10 @@ impl Proposer {
             State::Drafting(draft) => draft.schedule.next_step_time = next_step_time,
             State::Building(_, schedule) => {
                 schedule.next_step_time = next_step_time;
-                if schedule.can_postpone_seal(now, self.round_trip) && is_behind() {
-                    schedule.postpone_seal(now, self.round_trip);
+                // Otherwise one wait for the quorum would reach the seal, and end a late block early.
+                let step_time = next_step_time.clamp(now, now + STEP_TIME);
+                if schedule.can_postpone_seal(step_time, self.round_trip) && is_behind() {
+                    schedule.postpone_seal(step_time, self.round_trip);
                 }
             }
             State::Idle | State::AwaitingParent(..) => {}

@@ -229,3 +229,22 @@ fn turn_after_a_skipped_view_fills_the_missed_slot_until_the_backlog_is_gone() {
         assert_eq!(time_ms, expected_seal_ms);
     }
 }
+
+#[test]
+fn waits_for_the_quorum_do_not_end_a_late_block_that_has_a_backlog() {
+    let mut fixture = Fixture::new();
+    fixture.proposer.round_trip = Duration::from_millis(220);
+    let _receiver = fixture.begin_turn(0);
+    loop {
+        let now = fixture.now;
+        match (fixture.proposer).poll_action(&fixture.fork_choice, fixture.sync_status, now) {
+            Some(ProposerAction::Step { .. }) => {
+                (fixture.proposer).finish_step(now.uptime + STEP_TIME, now.uptime, || true);
+            }
+            Some(ProposerAction::Seal(_)) => break,
+            Some(_) => {}
+            None => fixture.now.uptime += Duration::from_millis(1),
+        }
+    }
+    assert_eq!(fixture.now.uptime.as_millis(), 440);
+}
