@@ -70,16 +70,18 @@ impl Ledger {
     }
 
     pub(super) fn serve_block(&mut self, peer: Name, block_id: Hash) -> Result<(), LocalFault> {
+        let now = self.services.timers.get_uptime();
         let checked = self.fork_choice.get_checked_block(&block_id);
         if let Some(mesh) = &self.services.mesh
             && (checked.is_some() || self.block_sync.is_stored(&block_id))
-            && (self.block_sync).try_serve(peer, self.services.timers.get_uptime())
+            && self.block_sync.try_serve(peer, now)
             && let Some(block) = match checked {
                 Some(block) => Some(block.clone()),
                 None => self.services.history.read_candidate(&block_id)?,
             }
         {
-            transfer::send_block(mesh, peer, &block);
+            let byte_count = transfer::send_block(mesh, peer, &block);
+            self.block_sync.record_served_bytes(peer, byte_count, now);
         }
         Ok(())
     }

@@ -17,12 +17,19 @@ use crate::wire::{BlockPart, Round};
 const INITIAL_DELAY: Duration = Duration::from_millis(150);
 /// The time without a part before the next peer is asked.
 const RETRY_DELAY: Duration = Duration::from_millis(300);
-/// The time after which arriving chunks or parts no longer postpone the next request.
+/// The time after which arriving chunks no longer postpone the next request. Parts add the time that they
+/// need at [`MIN_BYTES_PER_SECOND`].
 const MAX_POSTPONEMENT: Duration = Duration::from_millis(600);
 /// Several peers, because the first can be a leader that withholds its block.
 const EXPEDITED_PEER_COUNT: usize = 3;
 /// The minimum time between two blocks sent to one peer.
 const SERVE_INTERVAL: Duration = Duration::from_millis(50);
+/// What TCP delivers on the minimum hardware's link of 100 Mbit/s, beside the votes.
+const MIN_BYTES_PER_SECOND: f64 = 10_000_000.0;
+
+fn compute_transfer_time(byte_count: usize) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND)
+}
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum SyncAction {
@@ -41,6 +48,7 @@ pub(super) struct BlockSync {
     fetches: BTreeMap<Hash, Fetch>,
     /// The candidates stored before this start. Each stays on disk until it is needed.
     stored_ids: BTreeSet<Hash>,
+    /// When each peer may get its next block.
     serve_times: BTreeMap<Name, Uptime>,
 }
 
@@ -54,13 +62,25 @@ struct Fetch {
     asked_peers: BTreeSet<Name>,
     /// How many peers the next request goes to.
     peer_count: usize,
-    /// The bytes received from each peer that was asked.
-    downloads: BTreeMap<Name, Vec<u8>>,
+    /// The time that the parts since the last request need at [`MIN_BYTES_PER_SECOND`].
+    transfer_time: Duration,
+    /// What each peer that was asked has sent.
+    downloads: BTreeMap<Name, Download>,
+}
+
+/// One peer's copy of a block. It survives a further request, whose parts continue it.
+#[derive(Default)]
+struct Download {
+    bytes: Vec<u8>,
+    request_time: Uptime,
+    /// The peer is not asked again before this time, because it would queue a second copy.
+    timeout_time: Uptime,
 }
 
 impl Fetch {
     fn postpone_request(&mut self, due_time: Uptime) {
-        self.due_time = due_time.clamp(self.due_time, self.start_time + MAX_POSTPONEMENT);
+        let max_time = self.start_time + MAX_POSTPONEMENT + self.transfer_time;
+        self.due_time = due_time.min(max_time).max(self.due_time);
     }
 }
 
@@ -112,6 +132,7 @@ impl BlockSync {
                 request_count: 0,
                 asked_peers: BTreeSet::new(),
                 peer_count: 1,
+                transfer_time: Duration::ZERO,
                 downloads: BTreeMap::new(),
             });
         }
@@ -137,19 +158,28 @@ impl BlockSync {
     pub fn add_part(&mut self, peer: Name, part: BlockPart, now: Uptime) -> Option<Vec<u8>> {
         let fetch = self.fetches.get_mut(&part.block_id)?;
         let download = fetch.downloads.get_mut(&peer)?;
-        if part.offset != download.len() as u64 || part.offset > MAX_BLOCK_BYTES {
+        // The next part may take as long as all earlier ones, so no link is too slow.
+        download.timeout_time = now + now.saturating_sub(download.request_time) + RETRY_DELAY;
+        if part.offset != download.bytes.len() as u64 || part.offset > MAX_BLOCK_BYTES {
             return None;
         }
-        download.extend(part.bytes);
+        fetch.transfer_time += compute_transfer_time(part.bytes.len());
+        download.bytes.extend(part.bytes);
         fetch.postpone_request(now + RETRY_DELAY);
-        part.is_last.then(|| fetch.downloads.remove(&peer))?
+        (part.is_last).then(|| Some(fetch.downloads.remove(&peer)?.bytes))?
     }
 
     /// Returns whether a block may be sent to `peer` now, and if so counts it as sent.
     pub fn try_serve(&mut self, peer: Name, now: Uptime) -> bool {
-        self.serve_times
-            .retain(|_, time| *time + SERVE_INTERVAL > now);
-        !self.serve_times.contains_key(&peer) && self.serve_times.insert(peer, now).is_none()
+        self.serve_times.retain(|_, time| *time > now);
+        !self.serve_times.contains_key(&peer)
+            && (self.serve_times.insert(peer, now + SERVE_INTERVAL)).is_none()
+    }
+
+    /// Sends `peer` no other block while its link may still carry the `byte_count` bytes of this one.
+    pub fn record_served_bytes(&mut self, peer: Name, byte_count: usize, now: Uptime) {
+        let interval = SERVE_INTERVAL.max(compute_transfer_time(byte_count));
+        self.serve_times.insert(peer, now + interval);
     }
 
     pub fn get_deadline(&self) -> Option<Uptime> {
@@ -169,10 +199,14 @@ impl BlockSync {
                 continue;
             }
             (fetch.start_time, fetch.due_time) = (now, now + RETRY_DELAY);
+            fetch.transfer_time = Duration::ZERO;
             if self.status != SyncStatus::Current || fetch.request_count > 0 {
                 actions.push(SyncAction::RequestRange);
             }
-            let peers = list_peers(fetch.round);
+            let mut peers = list_peers(fetch.round);
+            peers.retain(|peer| {
+                (fetch.downloads.get(peer)).is_none_or(|download| download.timeout_time <= now)
+            });
             if self.status >= SyncStatus::Behind || peers.is_empty() {
                 continue;
             }
@@ -184,7 +218,7 @@ impl BlockSync {
                     break;
                 };
                 fetch.request_count += 1;
-                fetch.downloads.insert(peer, Vec::new());
+                fetch.downloads.entry(peer).or_default().request_time = now;
                 actions.push(SyncAction::RequestBlock {
                     peer,
                     block_id: *block_id,
@@ -198,6 +232,8 @@ impl BlockSync {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use meterchain_testkit::parse_name;
 
     use super::*;
@@ -293,6 +329,67 @@ mod tests {
             sync.add_part(parse_name(peer), part, INITIAL_DELAY)
         });
         assert_eq!(results, [None, None, None, Some(vec![0, 1])]);
+    }
+
+    const PART_BYTES: usize = 1 << 20;
+
+    /// Fetches a block of `part_count` parts from three peers that answer every request, over a link that
+    /// delivers one part in `part_time`. Returns the number of requests, and of parts in all.
+    fn fetch_over_shared_link(part_count: usize, part_time: Duration) -> (usize, usize) {
+        let (mut sync, peers) = (create_sync(0), ["p1", "p2", "p3"].map(parse_name));
+        let mut queues = BTreeMap::<Name, VecDeque<usize>>::new();
+        let (mut request_count, mut now) = (0, Uptime::ZERO);
+        for delivered_count in 0..10 * part_count {
+            now += part_time;
+            while let Some(deadline) = sync.get_deadline().filter(|deadline| *deadline < now) {
+                for action in sync.poll_requests(deadline, |_| peers.into()) {
+                    if let SyncAction::RequestBlock { peer, .. } = action {
+                        queues.entry(peer).or_default().extend(0..part_count);
+                        request_count += 1;
+                    }
+                }
+            }
+            let turn = delivered_count % queues.len().max(1);
+            if let Some((peer, queue)) = queues.iter_mut().nth(turn)
+                && let Some(index) = queue.pop_front()
+            {
+                let part = BlockPart {
+                    block_id: BLOCK_ID,
+                    offset: (index * PART_BYTES) as u64,
+                    is_last: index + 1 == part_count,
+                    bytes: vec![0; PART_BYTES],
+                };
+                if let Some(bytes) = sync.add_part(*peer, part, now) {
+                    assert_eq!(bytes.len(), part_count * PART_BYTES);
+                    return (request_count, delivered_count);
+                }
+            }
+        }
+        panic!("no block after {request_count} requests");
+    }
+
+    #[test]
+    fn largest_block_takes_one_copy_at_100_mbit() {
+        assert_eq!(
+            fetch_over_shared_link(64, Duration::from_millis(90)),
+            (1, 64)
+        );
+    }
+
+    #[test]
+    fn slow_download_completes_while_other_peers_are_asked_too() {
+        for part_ms in [200, 900, 9_000] {
+            let (_, part_count) = fetch_over_shared_link(20, Duration::from_millis(part_ms));
+            assert!(part_count <= 60, "{part_count} parts of {part_ms} ms");
+        }
+    }
+
+    #[test]
+    fn peer_gets_no_second_block_while_a_large_one_is_in_transit() {
+        let (mut sync, peer) = (BlockSync::default(), parse_name("p1"));
+        sync.record_served_bytes(peer, 20_000_000, Uptime::ZERO);
+        let results = [1_999, 2_000].map(|ms| sync.try_serve(peer, Uptime::from_millis(ms)));
+        assert_eq!(results, [false, true]);
     }
 
     #[test]

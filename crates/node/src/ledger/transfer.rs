@@ -28,7 +28,8 @@ pub(super) fn list_sources(mesh: &Mesh, state: &ChainState, round: Round) -> Vec
     peers
 }
 
-pub(super) fn send_block(mesh: &Mesh, peer: Name, block: &Block) {
+/// Returns the size of the encoded block.
+pub(super) fn send_block(mesh: &Mesh, peer: Name, block: &Block) -> usize {
     let encoded = encode(block);
     for (index, bytes) in encoded.chunks(PART_BYTES).enumerate() {
         let offset = index * PART_BYTES;
@@ -41,6 +42,7 @@ pub(super) fn send_block(mesh: &Mesh, peer: Name, block: &Block) {
         let message = encode_message(&BlockMessage::Part(part));
         (mesh.sender).send_in_order(Channel::Blocks, &[peer], message);
     }
+    encoded.len()
 }
 
 /// The id covers neither the body nor the signature, so a peer could replace them to get an
