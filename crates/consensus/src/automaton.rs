@@ -132,7 +132,13 @@ impl<E: RuntimeContext, A: Application> CertifiableAutomaton for EngineAutomaton
         let verdict = (self.application).certify(round.epoch().get(), view, Hash(payload.0));
         self.spawn_request(async move {
             let is_valid = verdict.await.ok()?;
-            turns.update(|monitor, _| monitor.record_verdict(view, is_valid));
+            turns.update(|monitor, _| {
+                monitor.record_verdict(view, is_valid);
+                // An epoch's last block can be notarized in a later view than its own.
+                if is_valid {
+                    monitor.lag.record_replay(view);
+                }
+            });
             Some(is_valid)
         })
     }

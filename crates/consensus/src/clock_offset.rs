@@ -11,11 +11,14 @@ use std::time::{Duration, UNIX_EPOCH};
 use commonware_runtime::Clock;
 use meterchain_crypto::get_quorum;
 use meterchain_platform::WallClock;
+use meterchain_types::timing::VIEW_TIMEOUT;
 
 use crate::clock_floor::ClockFloor;
 
 /// Of this many recent round trips to a peer, the shortest gives its offset.
 const SAMPLE_COUNT: usize = 4;
+/// A later reply counts as none. A peer can choose any shorter round trip, by delaying its reply.
+const MAX_ROUND_TRIP_US: u64 = VIEW_TIMEOUT.as_micros() as u64;
 /// A smaller correction is within the error of the measurement.
 const MIN_CORRECTION_US: i64 = 4_000;
 /// Clocks that differ by at most this agree.
@@ -41,9 +44,10 @@ pub(crate) struct PeerClock {
 
 impl PeerClock {
     /// Records a reply with the peer's `wall_time_us`. The other times are of the monotonic clock.
-    pub fn record_reply(&mut self, request_time_us: u64, wall_time_us: u64, now_us: u64) {
-        let Some(round_trip_us) = now_us.checked_sub(request_time_us) else {
-            return;
+    /// Returns false if no recent request can have had `request_time_us`.
+    pub fn record_reply(&mut self, request_time_us: u64, wall_time_us: u64, now_us: u64) -> bool {
+        let Some(round_trip_us @ ..=MAX_ROUND_TRIP_US) = now_us.checked_sub(request_time_us) else {
+            return false;
         };
         if self.samples.len() == SAMPLE_COUNT {
             self.samples.pop_front();
@@ -56,6 +60,7 @@ impl PeerClock {
             old_offset_us.abs_diff(offset_us) <= error_us + MIN_CORRECTION_US.unsigned_abs()
         });
         self.samples.push_back((round_trip_us, offset_us));
+        true
     }
 
     /// Returns the peer's wall clock minus the local monotonic clock.
@@ -217,7 +222,7 @@ mod tests {
         clock.record_reply(1_000, 5_100, 1_200);
         clock.record_reply(2_000, 6_100, 900_000);
         assert_eq!(clock.get_offset_us(), Some(4_000));
-        (0..3).for_each(|_| clock.record_reply(3_000, 9_500, 4_000));
+        assert!((0..3).all(|_| clock.record_reply(3_000, 9_500, 4_000)));
         assert_eq!(clock.get_offset_us(), Some(6_000));
         assert_eq!(clock.get_round_trip(), Some(Duration::from_millis(1)));
     }

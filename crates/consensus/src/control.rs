@@ -76,7 +76,7 @@ pub enum Body {
     NotVoting,
     /// Reserves the index of a message of release 0.4.0.
     Reserved(u64),
-    /// Keeps the sender from falling silent, and can decline its turns without a signed vote.
+    /// Replaces [`Self::OrderedStatus`] to and from a producer of release 0.5.0.
     Status(Availability),
     /// Declines a turn before it begins.
     Decline {
@@ -88,6 +88,23 @@ pub enum Body {
         /// The view that the recipient leads.
         view: u64,
     },
+    /// Keeps the sender from falling silent, and can decline its turns without a signed vote.
+    OrderedStatus {
+        /// Its position among the sender's statuses, which can overtake each other.
+        position: StatusPosition,
+        /// Whether the sender can lead and vote.
+        availability: Availability,
+        /// A view whose block the sender has lacked for long, and needs for any later vote.
+        missing_view: Option<u64>,
+    },
+}
+
+/// Orders the statuses of one process.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct StatusPosition {
+    /// Identifies the process. A clock can go back, so it does not order processes.
+    pub(crate) start_time_us: u64,
+    pub(crate) index: u64,
 }
 
 /// What a producer knows about the epoch. Only the certificates can be verified.
@@ -130,10 +147,20 @@ impl ControlSender {
         self.sender.send_to_keys(keys, self.encode_message(body));
     }
 
-    /// Sends `availability` to all peers. A lost TCP segment and a queue of datagrams can each hold up
+    /// Sends a status to all peers. A lost TCP segment and a queue of datagrams can each hold up
     /// their path for long, so it takes both.
-    pub fn broadcast_status(&self, availability: Availability) {
-        let keys = self.sender.filter_recipients(&Recipients::All);
+    pub fn broadcast_status(&self, availability: Availability, missing_view: Option<u64>) {
+        let (mut keys, status) = (
+            self.sender.filter_recipients(&Recipients::All),
+            &self.sender.status,
+        );
+        let body = Body::OrderedStatus {
+            position: status.advance_status_position(),
+            availability,
+            missing_view,
+        };
+        (self.sender).send_on_all_paths(keys.clone(), self.encode_message(body));
+        keys.retain(|key| !status.has_ordered_statuses(key));
         let message = self.encode_message(Body::Status(availability));
         self.sender.send_on_all_paths(keys, message);
     }
@@ -239,13 +266,18 @@ impl<A: Application> ControlActor<A> {
             }
             Body::NotVoting => self.status.record_abstention(&key),
             Body::Status(availability) => {
-                let availability = match epoch == self.sender.epoch {
-                    true => availability,
-                    false => Availability::NotVoting,
-                };
-                self.update_monitor(&key, |monitor, index| {
-                    monitor.liveness.record_availability(index, availability)
-                });
+                if !self.status.has_ordered_statuses(&key) {
+                    self.record_status(&key, epoch, availability, None);
+                }
+            }
+            Body::OrderedStatus {
+                position,
+                availability,
+                missing_view,
+            } => {
+                if self.status.record_status_position(&key, position) {
+                    self.record_status(&key, epoch, availability, missing_view);
+                }
             }
             Body::Reserved(_) => {}
             _ if epoch != self.sender.epoch => {}
@@ -275,6 +307,23 @@ impl<A: Application> ControlActor<A> {
                     .try_send((key, PollInput::DiskLost { nonce }));
             }
         }
+    }
+
+    fn record_status(
+        &self,
+        key: &PublicKey,
+        epoch: u64,
+        availability: Availability,
+        missing_view: Option<u64>,
+    ) {
+        let (availability, missing_view) = match epoch == self.sender.epoch {
+            true => (availability, missing_view),
+            false => (Availability::NotVoting, None),
+        };
+        self.update_monitor(key, |monitor, index| {
+            monitor.liveness.record_availability(index, availability);
+            monitor.liveness.record_missing_view(index, missing_view);
+        });
     }
 
     /// Calls `update` with the index of the producer `key`.

@@ -318,7 +318,7 @@ impl<A: Application> Driver<A> {
             status: self.mesh.status.clone(),
         };
         reporter.enter_view(1);
-        control.broadcast_status(Availability::Ready);
+        control.broadcast_status(Availability::Ready, None);
         let config = simplex::Config {
             scheme,
             elector: EpochElector(turns.clone()),

@@ -24,7 +24,7 @@ use meterchain_transport::{FRAME_MARKER, LinkPeer, Links};
 use meterchain_types::{EpochConfig, Name};
 use tokio::sync::{Mutex, Notify, watch};
 
-use self::dial_schedule::{PeerSet, Refusals, schedule_dials};
+use self::dial_schedule::{PeerSet, Refusals, WaitingPeers, schedule_dials};
 pub use self::epoch_channel::{EngineChannel, EpochReceiver, EpochSender};
 use self::inbound_queue::InboundQueue;
 use self::key_proof::KeyCheck;
@@ -56,10 +56,8 @@ pub struct MeshSender {
 impl MeshSender {
     /// Queues `message` for `recipients` other than this node, without blocking. It is dropped for
     /// a recipient that is disconnected, over its rate limit or too far behind. On the way to a
-    /// distant recipient, it can overtake an earlier message or be overtaken.
-    ///
-    /// # Panics
-    /// If `message` is longer than [`MAX_MESSAGE_BYTES`].
+    /// distant recipient, it can overtake an earlier message or be overtaken. One that is longer than
+    /// [`MAX_MESSAGE_BYTES`] is dropped for all.
     pub fn send(&self, channel: Channel, recipients: &[Name], message: Bytes) {
         let (sender, keys) = self.select_recipients(channel, recipients);
         sender.send_to_keys(keys, message.into());
@@ -190,7 +188,7 @@ pub struct ChannelSender {
     index: u8,
     send_over_tcp: TcpSender,
     links: Links,
-    status: ConsensusStatus,
+    pub(crate) status: ConsensusStatus,
 }
 
 impl ChannelSender {
@@ -298,7 +296,7 @@ pub struct StartedMesh {
 /// Starts listening. No peer is admitted before [`Mesh::join_producer_set`].
 pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> StartedMesh {
     let status = ConsensusStatus::new(context.child("clock"), config);
-    let refusals = Refusals::default();
+    let (refusals, waiting_peers) = (Refusals::default(), WaitingPeers::default());
     let local_key = get_private_key(&config.keys).public_key();
     let key_check = KeyCheck::new(config.network_keys.clone(), local_key.clone());
     let network_config = create_network_config(
@@ -306,6 +304,7 @@ pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> Started
         config,
         status.clone(),
         refusals.clone(),
+        waiting_peers.clone(),
         key_check.clone(),
     );
     let (mut network, oracle) = lookup::Network::new(context.child("network"), network_config);
@@ -325,7 +324,10 @@ pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> Started
         let (sender, receiver) = network.register(index.into(), quota);
         let sender = parking_lot::Mutex::new(sender);
         let send_over_tcp: TcpSender = Arc::new(move |keys, message| {
-            if !keys.is_empty() {
+            let byte_count = message.len();
+            if byte_count > MAX_MESSAGE_BYTES {
+                tracing::error!(channel = index, byte_count, "dropped an oversized message");
+            } else if !keys.is_empty() {
                 (sender.lock()).send(Recipients::Some(keys), message, is_priority);
             }
         });
@@ -371,9 +373,16 @@ pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> Started
     let (transactions, transaction_receiver) = take_channel();
     let (peer_sets, peer_set_receiver) = watch::channel(PeerSet::new());
     let dial_oracle = oracle.clone();
-    context
-        .child("dial_schedule")
-        .spawn(|clock| schedule_dials(clock, dial_oracle, local_key, refusals, peer_set_receiver));
+    context.child("dial_schedule").spawn(|clock| {
+        schedule_dials(
+            clock,
+            dial_oracle,
+            local_key,
+            refusals,
+            waiting_peers,
+            peer_set_receiver,
+        )
+    });
     let task = context.spawn(move |_| async move {
         let _ = network.start().await;
         ConsensusError::Stopped("mesh")

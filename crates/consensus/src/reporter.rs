@@ -101,8 +101,10 @@ impl<A: Application> Reporter for EngineReporter<A> {
                 self.enter_view(view + 1);
             }
             Activity::Finalization(finalization) => {
-                self.turns
-                    .update(|monitor, _| monitor.record_finalization());
+                self.turns.update(|monitor, _| {
+                    monitor.record_finalization();
+                    monitor.lag.record_finalization(view);
+                });
                 let certificate = export_certificate(&finalization);
                 self.gate
                     .lock()

@@ -12,6 +12,7 @@ use meterchain_types::{EpochConfig, LeaderSchedule, Name};
 use parking_lot::Mutex;
 
 use crate::clock_offset::{AgreedTime, CorrectedClock, PeerClock, read_monotonic_us};
+use crate::control::StatusPosition;
 use crate::mesh::Connection;
 use crate::turns::{TurnMonitor, Turns};
 use crate::{ConsensusConfig, ProducerReport};
@@ -60,6 +61,8 @@ struct Peer {
     heartbeat_tick: Option<u64>,
     /// The tick at which the peer last showed that it does not vote.
     abstention_tick: Option<u64>,
+    /// The position of its latest status, and the tick at which that arrived.
+    latest_status: Option<(StatusPosition, u64)>,
     clock: PeerClock,
     clock_reply_tick: u64,
 }
@@ -81,12 +84,24 @@ struct State {
     turns: Option<(Arc<EpochConfig>, Turns)>,
     /// The leaders after the node's last final block.
     schedule: Option<LeaderSchedule>,
+    /// The epoch and view of the last block that the node has replayed.
+    head_round: (u64, u64),
+    /// The position of this producer's last status.
+    status_position: StatusPosition,
 }
 
 impl State {
     fn share_schedule(&self) {
         if let Some(((_, turns), schedule)) = self.turns.as_ref().zip(self.schedule.clone()) {
             turns.update(|monitor, _| monitor.set_schedule(schedule));
+        }
+    }
+
+    fn share_head_round(&self) {
+        let (epoch, view) = self.head_round;
+        if let Some((_, turns)) = (self.turns.as_ref()).filter(|(config, _)| config.epoch == epoch)
+        {
+            turns.update(|monitor, _| monitor.lag.record_replay(view));
         }
     }
 }
@@ -109,8 +124,15 @@ impl std::fmt::Debug for ConsensusStatus {
 
 impl ConsensusStatus {
     pub(crate) fn new(monotonic_clock: impl Clock, config: &ConsensusConfig) -> Self {
+        let status_position = StatusPosition {
+            start_time_us: read_monotonic_us(&monotonic_clock),
+            index: 0,
+        };
         Self {
-            state: Arc::default(),
+            state: Arc::new(Mutex::new(State {
+                status_position,
+                ..State::default()
+            })),
             peer_filter: config.peer_filter.clone(),
             clock: Arc::new(CorrectedClock::new(config.clocks.wall.clone(), move || {
                 read_monotonic_us(&monotonic_clock)
@@ -179,6 +201,35 @@ impl ConsensusStatus {
         self.record_tick(key, |peer| &mut peer.abstention_tick);
     }
 
+    /// Returns the position of this producer's next status.
+    pub(crate) fn advance_status_position(&self) -> StatusPosition {
+        let position = &mut self.state.lock().status_position;
+        position.index += 1;
+        *position
+    }
+
+    /// Returns whether the status of `key` at `position` is its latest so far.
+    pub(crate) fn record_status_position(&self, key: &PublicKey, position: StatusPosition) -> bool {
+        let State { peers, tick, .. } = &mut *self.state.lock();
+        let Some(peer) = peers.get_mut(key) else {
+            return false;
+        };
+        let is_latest = peer.latest_status.is_none_or(|(latest, _)| {
+            latest.start_time_us != position.start_time_us || latest.index < position.index
+        });
+        if is_latest {
+            peer.latest_status = Some((position, *tick));
+        }
+        is_latest
+    }
+
+    /// Returns whether `key` has lately sent a status with a position, which release 0.5.0 does not.
+    pub(crate) fn has_ordered_statuses(&self, key: &PublicKey) -> bool {
+        let state = self.state.lock();
+        (state.peers.get(key).and_then(|peer| peer.latest_status))
+            .is_some_and(|(_, tick)| state.tick - tick <= ACTIVE_TICKS)
+    }
+
     fn record_tick(&self, key: &PublicKey, select_field: fn(&mut Peer) -> &mut Option<u64>) {
         let mut state = self.state.lock();
         let tick = Some(state.tick);
@@ -241,6 +292,13 @@ impl ConsensusStatus {
         state.share_schedule();
     }
 
+    /// Records that the node has replayed the block of `view`.
+    pub fn set_head_round(&self, epoch: u64, view: u64) {
+        let mut state = self.state.lock();
+        state.head_round = (epoch, view);
+        state.share_head_round();
+    }
+
     /// Returns the epoch, view and leader of up to `count` views that are expected to make a block,
     /// from the engine's current one on. It is empty while no engine runs.
     pub fn list_upcoming_leaders(&self, count: usize) -> Vec<(u64, u64, Name)> {
@@ -294,6 +352,11 @@ impl ConsensusStatus {
         self.update_monitor(epoch, |monitor| monitor.record_block(view));
     }
 
+    /// Records that the leader of `view` has streamed a body that its header does not commit to.
+    pub fn record_wrong_body(&self, epoch: u64, view: u64) {
+        self.update_monitor(epoch, |monitor| monitor.record_wrong_body(view));
+    }
+
     /// Records that `producer`, or else this one, votes in `view` before its replay ends, or that it has ended.
     pub fn record_early_vote(
         &self,
@@ -342,6 +405,7 @@ impl ConsensusStatus {
         let mut state = self.state.lock();
         state.turns = turns;
         state.share_schedule();
+        state.share_head_round();
     }
 
     /// Returns the round trip within which a quorum has answered, or zero if none has.
@@ -364,9 +428,9 @@ impl ConsensusStatus {
     ) {
         let mut state = self.state.lock();
         let tick = state.tick;
-        if let Some(peer) = state.peers.get_mut(key) {
-            peer.clock
-                .record_reply(request_time_us, wall_time_us, now_us);
+        if let Some(peer) = state.peers.get_mut(key)
+            && (peer.clock).record_reply(request_time_us, wall_time_us, now_us)
+        {
             peer.clock_reply_tick = tick;
         }
         let own_offset_us = self.clock.local.now_us().wrapping_sub(now_us).cast_signed();
@@ -414,6 +478,7 @@ impl ConsensusStatus {
                 accepted_time_us: None,
                 heartbeat_tick: None,
                 abstention_tick: None,
+                latest_status: None,
                 clock: PeerClock::default(),
                 clock_reply_tick: 0,
             };
@@ -526,5 +591,58 @@ impl ConsensusStatus {
             silent_ticks > 0 && silent_ticks.is_multiple_of(RECONNECT_TICKS)
         });
         silent_peers.map(|(key, _)| key.clone()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_cryptography::Signer;
+    use commonware_cryptography::ed25519::PrivateKey;
+    use commonware_runtime::{Runner, deterministic};
+    use meterchain_crypto::ProducerKeys;
+    use meterchain_platform::Clocks;
+    use meterchain_transport::NetworkKeys;
+    use meterchain_types::Hash;
+
+    use super::*;
+
+    struct AllPeers;
+
+    impl PeerFilter for AllPeers {
+        fn is_reachable(&self, _name: &str) -> bool {
+            true
+        }
+    }
+
+    #[test]
+    fn overtaken_status_is_dropped_unless_its_sender_has_restarted_or_was_downgraded() {
+        deterministic::Runner::seeded(1).start(|context| async move {
+            let config = ConsensusConfig {
+                chain_id: Hash::ZERO,
+                lineage: Default::default(),
+                keys: ProducerKeys::from_seed([0; 32]),
+                network_keys: NetworkKeys::new(&[[7; 32]]),
+                listen_address: ([127, 0, 0, 1], 0).into(),
+                datagram_socket: None,
+                peer_addresses: BTreeMap::new(),
+                peer_filter: Arc::new(AllPeers),
+                clocks: Clocks::system(),
+            };
+            let status = ConsensusStatus::new(context, &config);
+            let [local_key, key] = [0, 1].map(|seed| PrivateKey::from_seed(seed).public_key());
+            status.set_peers(&[(key.clone(), "p1".parse().unwrap())], &local_key);
+            assert!(!status.has_ordered_statuses(&key));
+            let results = [(9, 2), (9, 1), (9, 2), (9, 3), (5, 1)].map(|(start_time_us, index)| {
+                let position = StatusPosition {
+                    start_time_us,
+                    index,
+                };
+                status.record_status_position(&key, position)
+            });
+            assert_eq!(results, [true, false, false, true, true]);
+            assert!(status.has_ordered_statuses(&key));
+            (0..=ACTIVE_TICKS).for_each(|_| drop(status.advance_tick()));
+            assert!(!status.has_ordered_statuses(&key));
+        });
     }
 }

@@ -5,6 +5,7 @@
 //! no assumption about when a timer fires. The engine's own timeouts are out of reach.
 
 mod deadline;
+mod lag;
 mod liveness;
 mod reputation;
 mod signals;

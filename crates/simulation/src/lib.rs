@@ -33,7 +33,7 @@ use meterchain_types::{Name, get_block_time_us};
 use parking_lot::Mutex;
 use tracing_subscriber::filter::Targets;
 
-pub use byzantine::{Attack, VotingStyle};
+pub use byzantine::{Attack, ExtremeMessages, VotingStyle};
 pub use coin::LosingPath;
 pub use scenario::{DiskFault, Fault, Scenario, ScheduledFault, TicketLoad};
 pub use topology::{RegionPair, Topology};

@@ -102,6 +102,7 @@ pub(crate) struct Conditions {
     pub region_links: Vec<RegionLink>,
     pub region_index: usize,
     pub blocks_datagrams: bool,
+    pub ignores_mesh_dials: bool,
     pub paused_until: Option<SystemTime>,
     /// A change breaks the machine's connections.
     pub reset_count: u64,

@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::addresses::{MESH_PORT, get_machine_address, get_machine_name};
 use crate::cluster::studio::add_studio;
 use crate::coin::add_coin_contract;
-use crate::{Attack, LosingPath, Topology, VotingStyle};
+use crate::{Attack, ExtremeMessages, LosingPath, Topology, VotingStyle};
 
 pub(crate) const PLAYER_COUNT: usize = 8;
 /// The players that send padded calls. Fewer would each exceed a sender's share of the light lane.
@@ -65,6 +65,10 @@ pub enum Fault {
     Partition,
     /// Only the packets from these machines to the rest are held.
     OneWayPartition,
+    /// Only the packets from these machines to one other are held.
+    BlockedLink { destination_index: usize },
+    /// A dial to the machines' consensus port gets no answer. Their own dials do.
+    UnansweredDials,
     /// A [`Self::Partition`] of whoever leads the view after the last final block when it starts.
     IsolatedLeader,
     /// Mesh messages are dropped and relay connections fail at this rate.
@@ -158,6 +162,8 @@ pub struct Scenario {
     pub byzantine_styles: Vec<VotingStyle>,
     /// What Byzantine leaders propose, in rotation.
     pub attacks: Vec<Attack>,
+    /// What Byzantine producers send in addition.
+    pub extreme_messages: Vec<ExtremeMessages>,
     /// The number of further machines with producer keys.
     pub standby_count: usize,
     /// The number of nodes without producer keys. The first one uses snapshots, and the rest are archives.
@@ -202,6 +208,7 @@ impl Scenario {
             producer_count,
             byzantine_styles: Vec::new(),
             attacks: Attack::list_all(),
+            extreme_messages: Vec::new(),
             standby_count: 0,
             follower_count: 0,
             permanent_failures: BTreeMap::new(),

@@ -6,6 +6,7 @@
 mod clock;
 mod cold_disk;
 mod cost_scenario;
+mod extreme_values;
 mod forgery;
 mod genesis;
 mod golden;
@@ -21,6 +22,7 @@ mod workload;
 pub use clock::{create_scripted_clocks, create_steady_clocks};
 pub use cold_disk::ColdDisk;
 pub use cost_scenario::{CostScenario, HostOperation};
+pub use extreme_values::generate_extreme_value;
 pub use forgery::{Forgery, forge_block};
 pub use genesis::*;
 pub use golden::{assert_golden, is_updating_golden};

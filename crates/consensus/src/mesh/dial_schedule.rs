@@ -4,6 +4,9 @@
 //! round trips. If that exceeds the pause between dials, each side refuses the other without end.
 //! So the producer with the higher key suspends its dials periodically. It cannot stop for good,
 //! because the other side may lack its address.
+//!
+//! A dial to a wrong address or through a firewall gets no answer, and stays open for seconds. Either
+//! producer therefore starts no further dial once it has refused its peer, unless the open one is answered.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,9 +18,9 @@ use commonware_p2p::{Address, AddressableManager, AddressableTrackedPeers};
 use commonware_runtime::Clock;
 use commonware_utils::ordered::Map;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
-use super::network_config::UNKNOWN_SOCKET;
+use super::network_config::{DIAL_TIMEOUT, UNKNOWN_SOCKET};
 
 const DIAL_PERIOD: Duration = Duration::from_secs(1);
 /// Five round trips suffice for the peer to connect, so this covers round trips of 400 ms.
@@ -57,6 +60,53 @@ impl Refusals {
     }
 }
 
+/// The peers whose dials this producer has refused while its own had no answer. Clones share them.
+#[derive(Clone, Default)]
+pub(super) struct WaitingPeers {
+    contacts: Arc<Mutex<BTreeMap<PublicKey, Contact>>>,
+    change_signal: Arc<Notify>,
+}
+
+/// The latest event with one peer.
+#[derive(Clone, Copy)]
+enum Contact {
+    /// A handshake has ended at this time. A refusal soon afterwards stems from that connection.
+    Handshake(SystemTime),
+    /// Its dial was refused at this time. Its key is not authenticated, so the effect is short.
+    RefusedDial(SystemTime),
+}
+
+impl Contact {
+    fn is_waiting(self, now: SystemTime) -> bool {
+        matches!(self, Self::RefusedDial(time) if now < time + DIAL_TIMEOUT + SUSPENSION_PERIOD)
+    }
+}
+
+impl WaitingPeers {
+    pub fn record_refused_dial(&self, peer: PublicKey, now: SystemTime) {
+        let contact = self.contacts.lock().get(&peer).copied();
+        if !matches!(contact, Some(Contact::Handshake(time)) if now < time + DIAL_PERIOD) {
+            self.record_contact(peer, Contact::RefusedDial(now), now);
+        }
+    }
+
+    /// Records that a handshake with `peer` has ended, so that dials to it may start again.
+    pub fn record_handshake(&self, peer: PublicKey, now: SystemTime) {
+        self.record_contact(peer, Contact::Handshake(now), now);
+    }
+
+    fn record_contact(&self, peer: PublicKey, contact: Contact, now: SystemTime) {
+        let previous = self.contacts.lock().insert(peer, contact);
+        if previous.is_some_and(|previous| previous.is_waiting(now)) != contact.is_waiting(now) {
+            self.change_signal.notify_one();
+        }
+    }
+
+    fn is_waiting(&self, peer: &PublicKey, now: SystemTime) -> bool {
+        (self.contacts.lock().get(peer)).is_some_and(|contact| contact.is_waiting(now))
+    }
+}
+
 /// The other producers of the current epoch, with their configured addresses.
 pub(super) type PeerSet = Vec<(PublicKey, Option<Address>)>;
 
@@ -66,15 +116,19 @@ pub(super) async fn schedule_dials(
     mut oracle: Oracle<PublicKey>,
     local_key: PublicKey,
     refusals: Refusals,
+    waiting_peers: WaitingPeers,
     mut peer_sets: watch::Receiver<PeerSet>,
 ) {
-    let mut is_suspended = false;
+    let (mut is_suspended, mut period_start_time) = (false, clock.current());
     for set_index in 0.. {
         let (mut dialled_peers, mut inbound_peers) = (Vec::new(), Vec::new());
         for (key, address) in peer_sets.borrow_and_update().iter().cloned() {
             let is_peer_suspended = is_suspended || refusals.is_suspended(&key, clock.current());
             match address {
-                Some(address) if !is_peer_suspended || local_key < key => {
+                Some(address)
+                    if (!is_peer_suspended || local_key < key)
+                        && !waiting_peers.is_waiting(&key, clock.current()) =>
+                {
                     dialled_peers.push((key, address))
                 }
                 // A changed address would close the peer's connection.
@@ -100,7 +154,9 @@ pub(super) async fn schedule_dials(
                 Ok(()) => false,
                 Err(_) => return,
             },
-            () = clock.sleep(period) => !is_suspended,
+            () = clock.sleep_until(period_start_time + period) => !is_suspended,
+            () = waiting_peers.change_signal.notified() => continue,
         };
+        period_start_time = clock.current();
     }
 }

@@ -37,6 +37,8 @@ struct State {
     names: BTreeMap<PublicKey, Name>,
     /// The peers whose last connection was refused.
     refused_peers: BTreeSet<PublicKey>,
+    /// The number of each peer's open connections that are admitted.
+    connection_counts: BTreeMap<PublicKey, usize>,
 }
 
 impl KeyCheck {
@@ -53,9 +55,14 @@ impl KeyCheck {
         self.state.lock().names = peers.iter().cloned().collect();
     }
 
-    /// Returns whether the datagrams of `peer` must be dropped. Their session outlives a connection.
-    pub fn is_refused(&self, peer: &PublicKey) -> bool {
-        self.state.lock().refused_peers.contains(peer)
+    /// Returns whether `peer` has an open connection on which it has proven a key.
+    pub fn is_connected(&self, peer: &PublicKey) -> bool {
+        (self.state.lock().connection_counts.get(peer)).is_some_and(|count| *count > 0)
+    }
+
+    /// Returns whether `peer` is a producer of the epoch without such a connection.
+    pub fn is_awaited(&self, peer: &PublicKey) -> bool {
+        !self.is_connected(peer) && self.state.lock().names.contains_key(peer)
     }
 
     /// Wraps the halves of a connection that has authenticated `peer`.
@@ -74,6 +81,7 @@ impl KeyCheck {
             check: self.clone(),
             peer,
             peer_tags: Vec::new(),
+            is_admitted: false,
         };
         (sender, receiver)
     }
@@ -165,6 +173,23 @@ pub(super) struct CheckingReceiver<R> {
     check: KeyCheck,
     peer: PublicKey,
     peer_tags: Vec<Hash>,
+    is_admitted: bool,
+}
+
+impl<R> CheckingReceiver<R> {
+    fn set_admitted(&mut self, is_admitted: bool) {
+        if std::mem::replace(&mut self.is_admitted, is_admitted) != is_admitted {
+            let counts = &mut self.check.state.lock().connection_counts;
+            let count = counts.entry(self.peer.clone()).or_default();
+            *count = if is_admitted { *count + 1 } else { *count - 1 };
+        }
+    }
+}
+
+impl<R> Drop for CheckingReceiver<R> {
+    fn drop(&mut self) {
+        self.set_admitted(false);
+    }
 }
 
 impl<R: Receiver> Receiver for CheckingReceiver<R> {
@@ -178,7 +203,8 @@ impl<R: Receiver> Receiver for CheckingReceiver<R> {
             self.peer_tags = tags;
             frame = (self.inner.recv().await.map_err(ReceiveError::Stream)?).coalesce();
         }
-        match self.check.admit_peer(&self.peer, &self.peer_tags) {
+        self.set_admitted(self.check.admit_peer(&self.peer, &self.peer_tags));
+        match self.is_admitted {
             true => Ok(frame.into()),
             false => Err(ReceiveError::NoSharedKey),
         }
@@ -260,12 +286,14 @@ mod tests {
         let (source, destination) = (create_check(0, &[OLD_KEY]), create_check(1, &[NEW_KEY]));
         let (mut sender, mut receiver) = connect(&source, &destination);
         assert!(!is_delivered(&mut sender, &mut receiver));
-        assert!(destination.is_refused(&source.local_key));
+        assert!(!destination.is_connected(&source.local_key));
 
         source.keys.replace_keys(&[NEW_KEY]);
         let (mut sender, mut receiver) = connect(&source, &destination);
         assert!(is_delivered(&mut sender, &mut receiver));
-        assert!(!destination.is_refused(&source.local_key));
+        assert!(destination.is_connected(&source.local_key));
+        drop(receiver);
+        assert!(!destination.is_connected(&source.local_key));
     }
 
     #[test]

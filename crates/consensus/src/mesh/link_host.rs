@@ -30,11 +30,14 @@ impl LinkHost for MeshLinkHost {
             .queues
             .get(usize::from(channel))
             .and_then(Weak::upgrade)
-            && !self.key_check.is_refused(peer)
             && let Some(name) = self.status.accept_message(peer)
         {
             queue.push_message(peer.clone(), name, message.into());
         }
+    }
+
+    fn is_connected(&self, peer: &PublicKey) -> bool {
+        self.key_check.is_connected(peer)
     }
 
     fn record_shard(&self, peer: &PublicKey) {

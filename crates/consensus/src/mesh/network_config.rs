@@ -17,7 +17,7 @@ use meterchain_types::Name;
 
 use meterchain_crypto::get_namespace;
 
-use super::dial_schedule::Refusals;
+use super::dial_schedule::{Refusals, WaitingPeers};
 use super::key_proof::KeyCheck;
 use super::timed_handshake::TimedHandshake;
 use crate::scheme::get_private_key;
@@ -27,6 +27,8 @@ use crate::{ConsensusConfig, ConsensusError, ConsensusStatus};
 pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
 /// Limits the TCP connect of a dial, which takes one round trip.
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Limits a whole dial, from the resolution of its address to the end of its handshake.
+pub(super) const DIAL_TIMEOUT: Duration = CONNECT_TIMEOUT.saturating_mul(2);
 /// The largest producer set. Each channel's mailbox holds this many bursts.
 const MAX_PEERS: usize = 128;
 /// Stands in where the network requires an address that it neither dials nor checks.
@@ -38,6 +40,7 @@ pub(super) fn create_network_config(
     config: &ConsensusConfig,
     status: ConsensusStatus,
     refusals: Refusals,
+    waiting_peers: WaitingPeers,
     key_check: KeyCheck,
 ) -> lookup::Config<TimedHandshake<SakeCups<PrivateKey, ChaCha20Poly1305>>> {
     lookup::Config {
@@ -46,6 +49,7 @@ pub(super) fn create_network_config(
             read_clock: Arc::new(move || clock.current()),
             status,
             refusals,
+            waiting_peers,
             key_check,
         },
         namespace: get_namespace(
@@ -64,7 +68,7 @@ pub(super) fn create_network_config(
         send_batch_size: NZUsize!(16),
         // Each side needs up to two round trips.
         handshake_timeout: 2 * CONNECT_TIMEOUT,
-        dial_timeout: 2 * CONNECT_TIMEOUT,
+        dial_timeout: DIAL_TIMEOUT,
         peer_connection_cooldown: Duration::from_millis(200),
         max_concurrent_handshakes: NZU32!(512),
         // All producers of a devnet share one address.

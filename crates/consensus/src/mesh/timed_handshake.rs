@@ -9,7 +9,7 @@ use commonware_runtime::{Clock, Sink, Stream};
 use commonware_stream::Upgrader;
 use rand::CryptoRng;
 
-use super::dial_schedule::Refusals;
+use super::dial_schedule::{Refusals, WaitingPeers};
 use super::key_proof::{CheckingReceiver, KeyCheck, ProvingSender};
 use super::watched_stream::{Connection, WatchedStream};
 use crate::ConsensusStatus;
@@ -20,6 +20,7 @@ pub(super) struct TimedHandshake<U> {
     pub read_clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
     pub status: ConsensusStatus,
     pub refusals: Refusals,
+    pub waiting_peers: WaitingPeers,
     pub key_check: KeyCheck,
 }
 
@@ -64,6 +65,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for TimedHandshake<U> {
         let dialing = (self.inner).dial(context, namespace, max_bytes, peer.clone(), stream, sink);
         let result = dialing.await;
         let now = (self.read_clock)();
+        self.waiting_peers.record_handshake(peer.clone(), now);
         let duration = now.duration_since(start_time).unwrap_or_default();
         match result {
             Ok(_) => {
@@ -92,9 +94,22 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for TimedHandshake<U> {
     {
         let start_time = context.current();
         let (stream, connection) = self.watch_stream(stream);
+        let (key_check, waiting_peers) = (&self.key_check, &self.waiting_peers);
+        let bouncer = move |peer: PublicKey| {
+            let verdict = bouncer(peer.clone());
+            async move {
+                let is_accepted = verdict.await;
+                if !is_accepted && key_check.is_awaited(&peer) {
+                    waiting_peers.record_refused_dial(peer, start_time);
+                }
+                is_accepted
+            }
+        };
         let listening = (self.inner).listen(context, namespace, max_bytes, bouncer, stream, sink);
         let (peer, sender, receiver) = listening.await?;
-        let duration = (self.read_clock)().duration_since(start_time);
+        let now = (self.read_clock)();
+        self.waiting_peers.record_handshake(peer.clone(), now);
+        let duration = now.duration_since(start_time);
         (self.status).record_handshake(
             connection.get_or_init(|| peer.clone()),
             duration.unwrap_or_default(),

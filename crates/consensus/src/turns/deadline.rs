@@ -15,6 +15,7 @@ use meterchain_types::timing::{
 };
 use meterchain_types::{EpochConfig, LeaderSchedule, MissedTurns, Name, Producer};
 
+use super::lag::LagDetector;
 use super::liveness::{Availability, Liveness};
 use super::reputation::{MissingVote, ProducerReport, Reputation, SkipReason};
 
@@ -44,6 +45,8 @@ struct ViewRecord {
     has_beacon: bool,
     /// Whether this producer makes no block for the view, or has refused the leader's.
     is_refused: bool,
+    /// Whether the leader has streamed a body that its header does not commit to.
+    has_wrong_body: bool,
     /// Whether the block is this producer's own, and too small.
     is_block_small: bool,
 }
@@ -91,6 +94,7 @@ pub(crate) struct TurnMonitor {
     producer_count: usize,
     fault_bound: usize,
     pub liveness: Liveness,
+    pub lag: LagDetector,
     reputation: Reputation,
     /// The round trip within which this producer reaches a quorum.
     quorum_round_trip: Duration,
@@ -108,6 +112,7 @@ impl TurnMonitor {
         let fault_bound = producer_count - get_quorum(producer_count);
         Self {
             liveness: Liveness::new(producer_count, own_index),
+            lag: LagDetector::default(),
             reputation: Reputation::new(producer_count, fault_bound),
             quorum_round_trip: Duration::ZERO,
             views: BTreeMap::new(),
@@ -158,7 +163,8 @@ impl TurnMonitor {
         let usual_duration = self.reputation.get_usual_duration();
         let long_duration = 2 * usual_duration;
         let is_long = turn.age >= long_duration;
-        if turn.view <= self.last_skipped_view {
+        // Such a stream can draw early votes although nobody holds the block. A fetch gets a short time.
+        if turn.view <= self.last_skipped_view || record.has_wrong_body && is_long {
             return Some(SkipReason::Declined);
         }
         if turn.age >= VIEW_TIMEOUT.max(long_duration) {
@@ -194,12 +200,19 @@ impl TurnMonitor {
         // With more than `f`, which no faulty producers can claim, a nullification waits for one too.
         let stalled_indexes = (0..self.producer_count).filter(|&index| is_stalled(index));
         let is_stall_decisive = stalled_indexes.count() <= self.fault_bound;
-        // One that abstains will vote soon, so it counts only against a view that is in doubt.
+        // Only an earlier block counts, so no draw of this view can make a voter lag.
+        let is_lagging = |index| self.liveness.lacks_block_before(index, turn.view);
+        let delayed_indexes = (0..self.producer_count).filter(|&index| {
+            !has_nullified(index) && (is_silent(index) || is_stalled(index) || is_lagging(index))
+        });
+        let is_lag_decisive = delayed_indexes.count() <= self.fault_bound;
+        // One that abstains or lags can vote later, so it counts only against a view that is in doubt.
+        let is_unready = |index| is_abstaining(index) || is_lagging(index) && is_lag_decisive;
         let absent_indexes = (0..self.producer_count).filter(|&index| {
             is_silent(index)
                 || has_nullified(index)
                 || is_stalled(index) && is_stall_decisive
-                || is_abstaining(index) && !record.nullify_times.is_empty()
+                || is_unready(index) && !record.nullify_times.is_empty()
         });
         if is_awaiting_leader && (is_leader_silent || is_start_overdue) {
             Some(match turn.age.is_zero() {
@@ -440,6 +453,10 @@ impl TurnMonitor {
         self.update_record(view, |record| record.has_block = true);
     }
 
+    pub fn record_wrong_body(&mut self, view: u64) {
+        self.update_record(view, |record| record.has_wrong_body = true);
+    }
+
     pub fn record_notarize_vote(&mut self, signer: usize, view: u64, now: SystemTime) {
         self.update_record(view, |record| {
             record.notarize_times.entry(signer).or_insert(now);
@@ -461,6 +478,7 @@ impl TurnMonitor {
     }
 
     pub fn record_notarization(&mut self, view: u64, now: SystemTime) {
+        self.lag.record_notarization(view);
         self.update_record(view, |record| {
             record.has_proposal = true;
             record.notarization_time.get_or_insert(now);
@@ -479,6 +497,7 @@ impl TurnMonitor {
     /// Returns whose turn was skipped in `view` and why, if that is the current view.
     pub fn record_nullification(&mut self, view: u64) -> Option<(usize, SkipReason)> {
         self.lost_view_count += 1;
+        self.lag.record_nullification(view);
         let turn = self.turn.as_ref().filter(|turn| turn.view == view)?;
         let reason = (turn.expiry.map(|(reason, _)| reason)).or_else(|| self.find_expiry());
         let replaced_leader =
@@ -500,7 +519,7 @@ impl TurnMonitor {
     }
 
     fn update_record(&mut self, view: u64, update: impl FnOnce(&mut ViewRecord)) {
-        let current_view = self.turn.as_ref().map_or(view, |turn| turn.view);
+        let current_view = self.turn.as_ref().map_or(0, |turn| turn.view);
         if view.abs_diff(current_view) <= VIEW_WINDOW {
             update(self.views.entry(view).or_default());
         }

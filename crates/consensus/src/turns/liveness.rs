@@ -28,6 +28,8 @@ struct Peer {
     status_age: Duration,
     /// `None` for a producer of release 0.4.0, which reports none and sends only heartbeats.
     availability: Option<Availability>,
+    /// A view whose block it has lacked for long, by its last status.
+    missing_view: Option<u64>,
     /// The heartbeats since its last status.
     heartbeat_count: u8,
 }
@@ -58,7 +60,7 @@ impl Liveness {
 
     pub fn record_closed_connection(&mut self, index: usize) {
         let peer = &mut self.peers[index];
-        peer.silence = Duration::MAX;
+        (peer.silence, peer.missing_view) = (Duration::MAX, None);
         peer.availability = peer.availability.and(Some(Availability::Ready));
     }
 
@@ -73,6 +75,15 @@ impl Liveness {
         let peer = &mut self.peers[index];
         (peer.availability, peer.status_age) = (Some(availability), Duration::ZERO);
         peer.heartbeat_count = 0;
+    }
+
+    pub fn record_missing_view(&mut self, index: usize, missing_view: Option<u64>) {
+        self.peers[index].missing_view = missing_view;
+    }
+
+    /// Returns whether `index` has reported that it lacks the block of a view before `view`.
+    pub(super) fn lacks_block_before(&self, index: usize, view: u64) -> bool {
+        (self.peers[index].missing_view).is_some_and(|missing_view| missing_view < view)
     }
 
     pub(super) fn is_silent(&self, index: usize) -> bool {

@@ -40,11 +40,13 @@ pub(crate) async fn send_statuses(
             let is_stalled = journal.poll_stall(turns.get_engine_operation())
                 | disk.poll_stall(disk_operation)
                 | build.poll_stall(build_step);
-            control.broadcast_status(match view {
+            let availability = match view {
                 None => Availability::NotVoting,
                 Some(_) if is_stalled => Availability::Stalled,
                 Some(_) => Availability::Ready,
-            });
+            };
+            let missing_view = turns.update(|monitor, _| monitor.lag.poll_missing_view());
+            control.broadcast_status(availability, missing_view);
             for (view, leader) in turns.update(|monitor, _| monitor.list_skip_notices()) {
                 control.send(
                     &Recipients::One(participants[leader].clone()),

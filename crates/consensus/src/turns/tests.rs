@@ -562,3 +562,33 @@ fn early_vote_is_late_if_its_replay_ends_long_after_the_quorums() {
     assert_eq!(Vec::from_iter((0..PRODUCER_COUNT).filter(is_skipped)), [3]);
     assert!(fixture.monitor.is_prompt(4));
 }
+
+#[test]
+fn lagging_voters_end_only_a_view_that_one_has_given_up_and_the_others_can_nullify() {
+    for (lagging_count, view_distance, has_nullifier, expected) in [
+        (6, 1, true, Some(SkipReason::PeerVotes)),
+        (5, 1, true, None),
+        (7, 1, true, None),
+        (6, 1, false, None),
+        (6, 0, true, None),
+    ] {
+        let mut fixture = Fixture::new();
+        let (monitor, view) = (&mut fixture.monitor, fixture.view);
+        for index in 2..2 + lagging_count {
+            (monitor.liveness).record_missing_view(index, Some(view - view_distance));
+        }
+        if has_nullifier {
+            monitor.record_nullify_vote(1, view, fixture.now);
+        }
+        assert_eq!(monitor.find_expiry(), expected, "{lagging_count} lag");
+    }
+}
+
+#[test]
+fn notarized_view_whose_stream_has_another_body_ends_after_two_slots() {
+    let mut fixture = Fixture::new();
+    fixture.monitor.record_block(fixture.view);
+    (fixture.monitor).record_notarization(fixture.view, fixture.now);
+    fixture.monitor.record_wrong_body(fixture.view);
+    assert_eq!(fixture.wait_for_expiry(), (1_000, SkipReason::Declined));
+}

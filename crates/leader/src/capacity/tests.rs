@@ -498,3 +498,34 @@ fn only_a_quorum_of_extreme_reports_limits_the_block() {
         ]
     );
 }
+
+#[test]
+fn extreme_reports_of_any_number_of_voters_give_a_bounded_step() {
+    use meterchain_testkit::{generate_extreme_value, parse_name};
+    use rand::{RngExt, SeedableRng};
+
+    let rng = &mut rand::rngs::StdRng::seed_from_u64(1);
+    let (names, numbers) = (["p1", "p2", "p3"].map(parse_name), [3, 100, 20_000]);
+    let mut capacity = Capacity::default();
+    for _ in 0..2_000 {
+        capacity.begin_stream(&names, 2, Uptime::ZERO, Throughput::default());
+        capacity.publish_stream(Uptime::ZERO);
+        for count in 1..=4 {
+            let now = STEP_TIME * count;
+            capacity.record_step(Step {
+                entry_count: 50 * u64::from(count),
+                byte_count: 50 * ENTRY_BYTES * u64::from(count),
+                billed_us: 50 * ENTRY_BILL_US * u64::from(count),
+                cost: 50 * ENTRY_TIME * count,
+                end_time: now,
+            });
+            let name = names[rng.random_range(0..names.len())];
+            capacity.record_throughput(name, generate_extreme_value(rng, &numbers));
+            capacity.record_report(name, generate_extreme_value(rng, &numbers), now);
+            let (StepDecision::Execute { time, .. } | StepDecision::Wait(time, _)) =
+                capacity.get_allowance(now, BUILD_TIME - now);
+            assert!(time <= STEP_TIME, "time={time:?}");
+            assert!(capacity.get_quorum_slowdown() > 0.0);
+        }
+    }
+}

@@ -277,7 +277,7 @@ impl Ledger {
     /// even without an input.
     async fn run_ready_work(&mut self) -> Result<Option<Uptime>, LedgerStop> {
         self.apply_certificates().await?;
-        let vote_time = self.answer_queries();
+        let vote_time = self.answer_queries()?;
         self.publish_progress();
         self.release_final_shares()?;
         while self.load_stored_block()? {}
@@ -310,14 +310,14 @@ impl Ledger {
     }
 
     /// Returns when a query that waits only for the wall clock must be evaluated again.
-    fn answer_queries(&mut self) -> Option<Uptime> {
-        let stored_height = self.services.history.get_final_height().ok().flatten();
+    fn answer_queries(&mut self) -> Result<Option<Uptime>, LocalFault> {
+        let stored_height = self.services.history.get_final_height()?;
         let now = self.services.read_clocks();
         let outcome = (self.fork_choice).answer_queries(stored_height, now.wall_us);
         if let Some(round) = outcome.early_vote_round {
             self.report_early_vote(round, false);
         }
-        Some(now.uptime + outcome.clock_delay?.min(CLOCK_POLL_INTERVAL))
+        Ok((outcome.clock_delay).map(|delay| now.uptime + delay.min(CLOCK_POLL_INTERVAL)))
     }
 
     fn report_early_vote(&self, round: Round, is_replayed: bool) {
@@ -347,6 +347,8 @@ impl Ledger {
     fn publish_schedule(&self) {
         if let Some(mesh) = &self.services.mesh {
             (mesh.status).set_schedule(self.fork_choice.get_final_state().schedule.clone());
+            let Round { epoch, view } = self.services.progress.borrow().head_round;
+            mesh.status.set_head_round(epoch, view);
         }
     }
 

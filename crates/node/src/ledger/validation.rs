@@ -53,7 +53,12 @@ impl Ledger {
                 self.fork_choice
                     .record_invalid_block(&block_id, error.to_string());
             }
-            ReplayResult::WrongBody => self.fork_choice.remove_block(&block_id),
+            ReplayResult::WrongBody => {
+                self.fork_choice.remove_block(&block_id);
+                if let Some(mesh) = &self.services.mesh {
+                    mesh.status.record_wrong_body(header.epoch, header.view);
+                }
+            }
             ReplayResult::Cancelled => {
                 debug!(%block_id, producer = %header.producer, "abandoned the replay of a block");
                 self.fork_choice.record_cancelled_replay(&block_id);

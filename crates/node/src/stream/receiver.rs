@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meterchain_consensus::{Channel, MeshReceiver};
+use meterchain_consensus::{Channel, MAX_MESSAGE_BYTES, MeshReceiver};
 use meterchain_crypto::{verify_certificate, verify_signature};
 use meterchain_network::Network;
+use meterchain_types::timing::SLOT;
 use meterchain_types::{
     Block, BlockEntry, Certificate, EpochConfig, FinalBlock, Hash, Name, Signature, SignedHeader,
 };
@@ -33,6 +34,8 @@ use crate::wire::{
 /// A route through a distant relay takes that long, and a needless repair adds to a congestion.
 const REPAIR_DELAY: Duration = Duration::from_millis(50);
 const MAX_REPAIR_CHUNK_COUNT: usize = 16;
+/// A chunk or fragment must leave room for the route with which this node passes it on.
+const MAX_RELAYED_MESSAGE_BYTES: usize = MAX_MESSAGE_BYTES - (64 << 10);
 
 /// Progress of one block's stream. `Entries` differs before and after signature verification.
 pub(crate) enum StreamEvent<Entries> {
@@ -123,6 +126,13 @@ impl StreamReceiver {
             }) if peer.is_some() => (decode_message(&message), message, Some(recipients)),
             message => (message, bytes, None),
         };
+        if bytes.len() > MAX_RELAYED_MESSAGE_BYTES {
+            return debug!(
+                ?peer,
+                byte_count = bytes.len(),
+                "dropped an oversized block message"
+            );
+        }
         let is_seal = matches!(message, Ok(BlockMessage::Seal { .. }));
         let accepted_round = match (message, peer) {
             (Ok(BlockMessage::Fragment(fragment)), Some(peer)) => {
@@ -251,7 +261,8 @@ impl StreamReceiver {
             let round_trip = (self.mesh.as_ref().zip(schedule.get_leader(round.view)))
                 .and_then(|(mesh, leader)| mesh.status.get_round_trip(&leader.name))
                 .filter(|_| !self.is_repair_urgent(*round));
-            let delay = REPAIR_DELAY + round_trip.unwrap_or_default();
+            // A leader can lengthen its round trip, and all streams share this timer.
+            let delay = REPAIR_DELAY + round_trip.unwrap_or_default().min(SLOT);
             self.repair_timer = self.feedback.timers.start(delay);
         }
     }

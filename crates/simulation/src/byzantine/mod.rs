@@ -1,6 +1,7 @@
 //! A producer that speaks the mesh protocol without running the engine, so it can sign anything.
 //! It reads the final state from the checker, as if it had a perfect connection to every node.
 
+mod extreme_messages;
 mod proposal;
 mod voting;
 
@@ -30,6 +31,7 @@ use meterchain_types::{Block, EpochConfig, Hash, Name, decode};
 use parking_lot::Mutex;
 use rand::RngExt;
 
+pub use self::extreme_messages::ExtremeMessages;
 pub use self::proposal::Attack;
 use self::proposal::Turn;
 use self::voting::EchoVoter;
@@ -47,6 +49,7 @@ pub(crate) struct ByzantineProducer {
     style: VotingStyle,
     accomplice_keys: Vec<meterchain_types::PublicKey>,
     attacks: Vec<Attack>,
+    extreme_messages: Vec<ExtremeMessages>,
     /// The number of attacks that all Byzantine producers have run.
     attack_count: Arc<AtomicUsize>,
     /// What this producer sends when a peer requests a block id.
@@ -82,6 +85,7 @@ impl ByzantineProducer {
             style,
             accomplice_keys,
             attacks: scenario.attacks.clone(),
+            extreme_messages: scenario.extreme_messages.clone(),
             attack_count,
             served_blocks: Mutex::default(),
         }
@@ -121,12 +125,15 @@ impl ByzantineProducer {
         };
         let mut control_messages = mesh.control.receiver.lock().await;
         let mut statuses = Box::pin(self.send_statuses(context, &control_sender));
+        let mut extreme_messages =
+            Box::pin(self.send_extreme_messages(context, &control_sender, &started.sender));
         let mut current_view = 0;
         let mut voter = EchoVoter::new(scheme.clone(), self.style);
         while self.get_current_epoch().epoch == epoch.epoch {
             tokio::select! {
                 biased;
                 never = &mut statuses => never,
+                never = &mut extreme_messages => never,
                 Ok((key, bytes)) = votes.recv() => {
                     // Echoing an accomplice would never end.
                     if !self.accomplice_keys.iter().any(|accomplice| accomplice.0 == *key) && self.should_respond() {
@@ -165,10 +172,11 @@ impl ByzantineProducer {
     /// A stalled leader keeps its view for two slots, in which its attack arrives.
     async fn send_statuses(&self, context: &ProcessContext, sender: &ControlSender) -> ! {
         loop {
-            sender.broadcast_status(match self.style {
+            let availability = match self.style {
                 VotingStyle::Silent => Availability::NotVoting,
                 _ => Availability::Stalled,
-            });
+            };
+            sender.broadcast_status(availability, None);
             context.sleep(STATUS_INTERVAL).await;
         }
     }

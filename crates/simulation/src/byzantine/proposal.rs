@@ -25,8 +25,8 @@ use meterchain_types::{
 };
 use rand::{Rng, RngExt};
 
-use super::ByzantineProducer;
 use super::voting::sign_approval;
+use super::{ByzantineProducer, ExtremeMessages};
 use crate::client::TransactionGenerator;
 use crate::runtime::ProcessContext;
 
@@ -132,6 +132,10 @@ impl Turn {
             .add_count(format!("attack.{attack:?}"), 1);
         tracing::info!(view = self.view, block_id = %block.id(), "{attack:?}");
 
+        if (producer.extreme_messages).contains(&ExtremeMessages::Stream) {
+            let position = StreamPosition::of_header(&block.header);
+            (producer.send_extreme_stream(&context, &self.blocks, &names, position)).await;
+        }
         let mismatched_block = Block {
             header: block.header.clone(),
             entries: other_block.entries.clone(),

@@ -108,6 +108,9 @@ impl Cluster<'_> {
                 }
                 Fault::Partition => self.set_partitioned(index, &others, is_active),
                 Fault::OneWayPartition => self.network.set_blocked(&[index], &others, is_active),
+                Fault::BlockedLink { destination_index } => {
+                    (self.network).set_blocked(&[index], &[destination_index], is_active)
+                }
                 Fault::Regions { round_trips_ms } => {
                     let topology = match is_active {
                         true => &Topology::new(3, &round_trips_ms, 0),
@@ -219,6 +222,7 @@ fn update_conditions(machine: &Machine, scheduled: &ScheduledFault, is_active: b
         }
         Fault::PacketLoss { ppm } => conditions.packet_loss_ppm = if is_active { ppm } else { 0 },
         Fault::BlockedDatagrams => conditions.blocks_datagrams = is_active,
+        Fault::UnansweredDials => conditions.ignores_mesh_dials = is_active,
         Fault::ConnectionReset => conditions.reset_count += 1,
         Fault::ClockJump { offset_ms } => {
             conditions.clock_offset_ms = if is_active {

@@ -14,7 +14,7 @@ use tokio::sync::{Notify, mpsc};
 
 use super::ProcessContext;
 use super::datagram::DatagramQueue;
-use crate::addresses::get_machine_address;
+use crate::addresses::{MESH_PORT, get_machine_address};
 use crate::machine::{Machine, Resource};
 
 const SEGMENT_BYTES: usize = 1_448;
@@ -230,6 +230,9 @@ impl Network for ProcessContext {
             .cloned()
             .ok_or(Error::ConnectionFailed)?;
         let (client, server) = (&self.machine, &binding.machine);
+        if address.port() == MESH_PORT && server.conditions.lock().ignores_mesh_dials {
+            return std::future::pending().await;
+        }
         self.network
             .wait_for_link((client.index, server.index))
             .await;

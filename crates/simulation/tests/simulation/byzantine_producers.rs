@@ -1,4 +1,4 @@
-use meterchain_simulation::{Attack, DiskFault, Fault, Scenario, VotingStyle};
+use meterchain_simulation::{Attack, DiskFault, ExtremeMessages, Fault, Scenario, VotingStyle};
 use meterchain_testkit::Forgery;
 use meterchain_types::Rules;
 use rayon::prelude::*;
@@ -178,4 +178,43 @@ fn notarized_forgery_is_never_finalized_and_stops_no_epoch_change() {
     let report = run_checked(&scenario);
     assert_reached(&report, "consensus.notarize_votes_for_forgeries", 9);
     assert_reached(&report, "chain.epoch_changes", 3);
+}
+
+/// A restart and a new epoch make the messages arrive during polls too.
+fn check_extreme_messages(kind: ExtremeMessages, mut scenario: Scenario) {
+    scenario.extreme_messages = vec![kind];
+    scenario.add_fault(5_000, 500, [1], Fault::Crash(DiskFault::Kill));
+    scenario.add_fault(10_000, 1, [1], Fault::EpochChange);
+    assert_reached(&run_checked(&scenario), "chain.final_blocks", 20);
+}
+
+#[test]
+fn extreme_values_in_control_messages_stop_no_node() {
+    let scenario = create_scenario(Attack::TwoBlocks, 20_000);
+    check_extreme_messages(ExtremeMessages::Control, scenario);
+}
+
+#[test]
+fn extreme_values_in_block_and_transaction_messages_stop_no_node() {
+    let scenario = Scenario {
+        transfers_per_second: 40,
+        ..create_scenario(Attack::TwoBlocks, 20_000)
+    };
+    check_extreme_messages(ExtremeMessages::Application, scenario);
+}
+
+/// Between regions, a relay wraps the chunk in a longer message.
+#[test]
+fn chunks_that_exceed_a_message_stop_no_node() {
+    [[2; 3], [80, 120, 160]]
+        .into_par_iter()
+        .for_each(|round_trips_ms| {
+            let mut scenario = Scenario {
+                producer_count: 7,
+                genesis_rules: Rules::V4,
+                ..create_scenario(Attack::DatedAhead, 20_000)
+            };
+            scenario.add_fault(0, 20_000, 0..7, Fault::Regions { round_trips_ms });
+            check_extreme_messages(ExtremeMessages::Stream, scenario);
+        });
 }

@@ -12,6 +12,7 @@ mod generated;
 mod long_links;
 mod lost_disks;
 mod lost_regions;
+mod progress;
 mod protocol_upgrade;
 mod regions;
 mod scheduled_calls;

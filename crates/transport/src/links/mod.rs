@@ -75,6 +75,10 @@ pub trait LinkHost: Send + Sync + 'static {
     /// Takes a message that `peer` has passed to [`Links::send_message`].
     fn deliver_message(&self, peer: &PublicKey, channel: u8, message: Bytes);
 
+    /// Returns whether `peer` is admitted on an open TCP connection. Without one, no datagram passes in
+    /// either direction, since large and lost messages could not follow. It must not call the links.
+    fn is_connected(&self, peer: &PublicKey) -> bool;
+
     /// Notes that a part of a message has arrived from `peer`. It must not call the links.
     fn record_shard(&self, peer: &PublicKey);
 
@@ -104,9 +108,13 @@ struct Link {
     /// The last tick at which the peer counts as near, whatever its round trip.
     near_until_tick: u64,
     is_distant: bool,
+    /// [`LinkHost::is_connected`] at the last tick.
+    is_connected: bool,
     own_secret: Secret,
     /// Present once the peer has announced itself.
     session: Option<Arc<Session>>,
+    /// The highest nonce of the peer's datagrams in that session.
+    highest_nonce: u64,
     announcement_tick: u64,
     near_peers: Vec<Name>,
     outbox: Outbox,
@@ -139,7 +147,7 @@ impl Link {
     }
 
     fn get_destination(&self) -> Option<Destination> {
-        self.socket_address.zip(self.session.clone())
+        (self.socket_address.zip(self.session.clone())).filter(|_| self.is_connected)
     }
 
     fn get_timeout_tick(&self, tick: u64) -> u64 {
@@ -161,7 +169,7 @@ struct State {
 pub struct Links {
     state: Arc<Mutex<State>>,
     host: Arc<dyn LinkHost>,
-    /// The links' windows bound this queue.
+    /// The links' windows bound this queue, since the transmitter skips a message that has left them.
     transmissions: mpsc::UnboundedSender<Transmission>,
     create_secret: Arc<dyn Fn() -> Secret + Send + Sync>,
 }
@@ -216,8 +224,10 @@ impl Links {
                     round_trip: Duration::ZERO,
                     near_until_tick: 0,
                     is_distant: false,
+                    is_connected: false,
                     own_secret: (self.create_secret)(),
                     session: None,
+                    highest_nonce: 0,
                     announcement_tick: 0,
                     near_peers: Vec::new(),
                     outbox: Outbox::new(),
@@ -240,7 +250,7 @@ impl Links {
             let link = state.links.get_mut(key).filter(|link| link.is_distant())?;
             let destination = link.get_destination()?;
             let id = (link.outbox).add_message(&payload, tick..link.get_timeout_tick(tick))?;
-            recipients.push((destination, id));
+            recipients.push((destination, id, link.outbox.watch_message(id)));
             Some(())
         };
         peers.retain(|key| add_message(key).is_none());
@@ -279,6 +289,7 @@ impl Links {
                 if (link.session.as_ref()).is_none_or(|session| session.peer_secret != secret) {
                     link.session = Some(Arc::new(Session::new(&link.own_secret, secret)));
                     (link.inbox, link.probe_arrival.0) = (Inbox::default(), 0);
+                    link.highest_nonce = 0;
                     link.outbox.reset_breaker();
                 }
             }
@@ -322,6 +333,7 @@ impl Links {
         state.keepalives.advance_tick(state.tick);
         let mut near_peers = Vec::new();
         for (key, link) in &mut state.links {
+            link.is_connected = self.host.is_connected(key);
             let round_trip = self.host.get_round_trip(key);
             if let Some(round_trip) = round_trip {
                 link.record_round_trip(round_trip, state.tick);
@@ -392,7 +404,8 @@ impl Links {
         let payload: Payload = (PROBE_CHANNEL, Bytes::from_static(&PROBE));
         let destination = link.get_destination()?;
         let id = (link.outbox).add_probe(payload.clone(), *tick..link.get_timeout_tick(*tick));
-        let transmission = Transmission::Message(payload, vec![(destination, id)]);
+        let recipient = (destination, id, link.outbox.watch_message(id));
+        let transmission = Transmission::Message(payload, vec![recipient]);
         self.transmissions.send(transmission).ok()
     }
 
@@ -415,9 +428,13 @@ impl Links {
         let mut guard = self.state.lock();
         let (tick, state) = (guard.tick, &mut *guard);
         let link = state.links.values_mut().find(|link| {
-            (link.session.as_ref()).is_some_and(|session| session.is_recipient_of(datagram))
+            link.is_connected
+                && (link.session.as_ref()).is_some_and(|session| session.is_recipient_of(datagram))
         })?;
-        let mut contents = link.session.as_ref()?.decrypt_datagram(datagram)?;
+        let (nonce, mut contents) = link.session.as_ref()?.decrypt_datagram(datagram)?;
+        // Anyone on the path can repeat a datagram, so only the newest shows that the peer is alive.
+        let is_newest = nonce > link.highest_nonce;
+        link.highest_nonce = link.highest_nonce.max(nonce);
         match Datagram::deserialize(&mut contents).ok()? {
             Datagram::Acknowledgement { ids } => {
                 for id in ids {
@@ -438,7 +455,9 @@ impl Links {
                 let message_bytes = message_bytes as usize;
                 let layout = (message_bytes <= MAX_CODED_MESSAGE_BYTES)
                     .then(|| Layout::new(message_bytes))?;
-                self.host.record_shard(&link.peer.key);
+                if is_newest {
+                    self.host.record_shard(&link.peer.key);
+                }
                 if channel == PROBE_CHANNEL
                     && id != 0
                     && link.record_probe_shard(id, clock.current())

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,6 +34,8 @@ struct PendingMessage {
     payload: Payload,
     /// From its sending until its timeout.
     ticks: Range<u64>,
+    /// See [`Outbox::watch_message`].
+    lifetime: Arc<()>,
 }
 
 pub(super) struct Outbox {
@@ -88,9 +91,18 @@ impl Outbox {
     fn add_pending(&mut self, payload: Payload, ticks: Range<u64>) -> u64 {
         self.next_id += 1;
         self.pending_bytes += get_window_cost(&payload);
-        let message = PendingMessage { payload, ticks };
+        let message = PendingMessage {
+            payload,
+            ticks,
+            lifetime: Arc::default(),
+        };
         self.pending.insert(self.next_id, message);
         self.next_id
+    }
+
+    /// Returns a reference that has an owner until message `id` is acknowledged or overdue.
+    pub fn watch_message(&self, id: u64) -> Weak<()> {
+        (self.pending.get(&id)).map_or_else(Weak::new, |message| Arc::downgrade(&message.lifetime))
     }
 
     /// Moves the timeouts of the messages after the pending `id` to `timeout_tick`. They may be

@@ -65,11 +65,12 @@ impl Session {
         datagram.starts_with(&self.inbound.id)
     }
 
-    /// Returns the contents of `datagram`, if the peer has sent it.
-    pub fn decrypt_datagram<'a>(&self, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
+    /// Returns the nonce and the contents of `datagram`, if the peer has sent it.
+    pub fn decrypt_datagram<'a>(&self, datagram: &'a mut [u8]) -> Option<(u64, &'a [u8])> {
         let (header, ciphertext) = datagram.split_at_mut_checked(HEADER_BYTES)?;
-        let nonce = expand_nonce(&header[size_of::<KeyId>()..]);
-        let contents = (self.inbound.cipher).open_in_place(nonce, Aad::empty(), ciphertext);
-        Some(contents.ok()?)
+        let nonce = header.last_chunk()?;
+        let contents =
+            (self.inbound.cipher).open_in_place(expand_nonce(nonce), Aad::empty(), ciphertext);
+        Some((u64::from_le_bytes(*nonce), contents.ok()?))
     }
 }

@@ -5,6 +5,7 @@ use commonware_cryptography::ed25519::PrivateKey;
 use commonware_runtime::{Runner, Supervisor, deterministic};
 use futures::future::{BoxFuture, FutureExt};
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
@@ -21,6 +22,8 @@ struct Mailbox {
     messages: Vec<Bytes>,
     /// What this side measures in place of [`ROUND_TRIP`].
     round_trip: Option<Duration>,
+    shard_count: usize,
+    is_disconnected: bool,
 }
 
 #[derive(Clone)]
@@ -28,6 +31,8 @@ struct Side {
     index: usize,
     mailboxes: Arc<Mutex<[Mailbox; 2]>>,
     interference: Arc<Mutex<Interference>>,
+    /// Sending waits while the test holds it.
+    socket_lock: Arc<tokio::sync::Mutex<()>>,
     outbound: mpsc::UnboundedSender<Vec<u8>>,
     inbound: Arc<tokio::sync::Mutex<mpsc::UnboundedReceiver<Vec<u8>>>>,
 }
@@ -41,7 +46,13 @@ impl LinkHost for Side {
         self.mailboxes.lock()[self.index].messages.push(message);
     }
 
-    fn record_shard(&self, _peer: &PublicKey) {}
+    fn is_connected(&self, _peer: &PublicKey) -> bool {
+        !self.mailboxes.lock()[self.index].is_disconnected
+    }
+
+    fn record_shard(&self, _peer: &PublicKey) {
+        self.mailboxes.lock()[self.index].shard_count += 1;
+    }
 
     fn get_round_trip(&self, _peer: &PublicKey) -> Option<Duration> {
         (self.mailboxes.lock()[self.index].round_trip).or(Some(ROUND_TRIP))
@@ -60,7 +71,7 @@ impl DatagramSocket for Side {
                 self.outbound.send(datagram).unwrap();
             }
         }
-        std::future::ready(()).boxed()
+        self.socket_lock.lock().map(drop).boxed()
     }
 
     fn receive_datagrams<'a>(
@@ -112,6 +123,7 @@ fn run_pair(test: impl AsyncFnOnce(Pair)) {
             index,
             mailboxes: mailboxes.clone(),
             interference: interference.clone(),
+            socket_lock: Arc::default(),
             outbound,
             inbound: Arc::new(inbound.into()),
         });
@@ -149,6 +161,21 @@ impl Pair {
 
     fn set_interference(&self, interference: impl FnMut(Vec<u8>) -> Vec<Vec<u8>> + Send + 'static) {
         *self.sides[0].interference.lock() = Box::new(interference);
+    }
+
+    /// Returns a list that receives a copy of each further datagram.
+    fn record_datagrams(&self) -> Arc<Mutex<Vec<Vec<u8>>>> {
+        let recording = Arc::<Mutex<Vec<Vec<u8>>>>::default();
+        let recorder = recording.clone();
+        self.set_interference(move |bytes| {
+            recorder.lock().push(bytes.clone());
+            vec![bytes]
+        });
+        recording
+    }
+
+    fn count_shards(&self, index: usize) -> usize {
+        self.sides[0].mailboxes.lock()[index].shard_count
     }
 
     /// Sends 50 messages from side `index`, and checks that the other side gets each of them once.
@@ -266,5 +293,95 @@ fn near_peer_becomes_distant_only_if_its_round_trip_stays_long() {
                 is_near
             );
         }
+    });
+}
+
+#[test]
+fn repeated_datagram_does_not_show_that_its_sender_is_alive() {
+    run_pair(async |mut pair| {
+        let recording = pair.record_datagrams();
+        pair.check_delivery(0).await;
+        let shard_count = pair.count_shards(1);
+        for datagram in recording.lock().drain(..) {
+            pair.sides[0].outbound.send(datagram).unwrap();
+        }
+        pair.run_seconds(1).await;
+        assert_eq!(pair.count_shards(1), shard_count);
+    });
+}
+
+#[test]
+fn peer_without_a_connection_gets_no_datagram_and_is_not_heard() {
+    run_pair(async |mut pair| {
+        pair.sides[0].mailboxes.lock()[0].is_disconnected = true;
+        pair.run_seconds(1).await;
+        let shard_counts = [0, 1].map(|index| pair.count_shards(index));
+        for index in 0..2 {
+            let message = Bytes::from_static(b"vote");
+            pair.links[index].send_message(&mut vec![get_key(1 - index)], 0, &message);
+        }
+        pair.run_seconds(2).await;
+        assert_eq!([0, 1].map(|index| pair.count_shards(index)), shard_counts);
+        pair.sides[0].mailboxes.lock()[0].is_disconnected = false;
+        pair.run_seconds(1).await;
+        pair.check_delivery(0).await;
+    });
+}
+
+#[test]
+fn message_that_tcp_has_taken_over_leaves_the_queue_of_a_blocked_socket() {
+    run_pair(async |mut pair| {
+        let recording = pair.record_datagrams();
+        let guard = pair.sides[0].socket_lock.clone().lock_owned().await;
+        let message = Bytes::from(vec![0; MAX_CODED_MESSAGE_BYTES]);
+        pair.links[0].send_message(&mut vec![get_key(1)], 0, &message);
+        pair.run_seconds(1).await;
+        assert_eq!(pair.resent_count, 1);
+        drop(guard);
+        pair.run_seconds(1).await;
+        let datagram_count = recording.lock().len();
+        assert!(datagram_count < 20, "datagram_count={datagram_count}");
+    });
+}
+
+#[test]
+fn extreme_values_in_authentic_datagrams_and_frames_stop_no_link() {
+    run_pair(async |mut pair| {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let (_, session) =
+            (pair.links[0].state.lock().links[&get_key(1)].get_destination()).unwrap();
+        let sizes = [0, 1, 2, 3, MAX_SHARD_BYTES, 9 * MAX_SHARD_BYTES];
+        for nonce in 1 << 32..(1 << 32) + 20_000 {
+            let id = *[0, rng.random_range(0..200), u64::MAX].choose(rng).unwrap();
+            let message_bytes = *[
+                *sizes.choose(rng).unwrap() as u32,
+                MAX_CODED_MESSAGE_BYTES as u32,
+                u32::MAX,
+            ]
+            .choose(rng)
+            .unwrap();
+            let channel = *[0, 5, 6, PROBE_CHANNEL].choose(rng).unwrap();
+            let header = match rng.random_ratio(1, 8) {
+                true => Datagram::Acknowledgement { ids: vec![id; 3] },
+                false => Datagram::Shard {
+                    id,
+                    channel,
+                    message_bytes,
+                    index: *[rng.random_range(0..12), u16::MAX].choose(rng).unwrap(),
+                },
+            };
+            let (shard, mut datagram) = (vec![1; *sizes.choose(rng).unwrap()], Vec::new());
+            session.append_datagram(nonce, &[&encode(&header), &shard], &mut datagram);
+            pair.sides[0].outbound.send(datagram).unwrap();
+            if rng.random_ratio(1, 200) {
+                let mut frame = encode(&(FRAME_MARKER, Frame::Resent { id, channel }));
+                frame.truncate(rng.random_range(1..=frame.len()));
+                pair.links[1].handle_frame(&get_key(0), frame.into());
+                pair.context.sleep(TICK).await;
+            }
+        }
+        pair.run_seconds(1).await;
+        pair.sides[0].mailboxes.lock()[0].messages.clear();
+        pair.check_delivery(1).await;
     });
 }

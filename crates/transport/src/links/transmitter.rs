@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use meterchain_types::encode;
@@ -23,9 +23,11 @@ const MIN_BULK_BYTES: usize = 4 * MAX_SHARD_BYTES;
 
 pub(super) type Destination = (SocketAddr, Arc<Session>);
 
+/// A destination, the id of a message there, and a reference that has an owner while that is pending.
+type Recipient = (Destination, u64, Weak<()>);
+
 pub(super) enum Transmission {
-    /// A message, with its id at each destination.
-    Message(Payload, Vec<(Destination, u64)>),
+    Message(Payload, Vec<Recipient>),
     Acknowledgement(Destination, Vec<u64>),
 }
 
@@ -81,12 +83,16 @@ fn create_keepalive(destination: Destination) -> Batch {
 #[derive(Default)]
 struct Backlog {
     urgent: VecDeque<Batch>,
-    bulk: VecDeque<Batch>,
+    bulk: VecDeque<(Batch, Weak<()>)>,
 }
 
 impl Backlog {
+    /// Skips the rest of a large message that has been acknowledged, or sent again over TCP.
     fn pop_batch(&mut self) -> Option<Batch> {
-        self.urgent.pop_front().or_else(|| self.bulk.pop_front())
+        self.urgent.pop_front().or_else(|| {
+            std::iter::from_fn(|| self.bulk.pop_front())
+                .find_map(|(batch, lifetime)| (lifetime.strong_count() > 0).then_some(batch))
+        })
     }
 
     fn add_transmission(&mut self, transmission: Transmission) {
@@ -101,16 +107,12 @@ impl Backlog {
         }
     }
 
-    fn add_message(&mut self, (channel, message): Payload, recipients: &[(Destination, u64)]) {
-        let batches = match message.len() {
-            ..MIN_BULK_BYTES => &mut self.urgent,
-            _ => &mut self.bulk,
-        };
+    fn add_message(&mut self, (channel, message): Payload, recipients: &[Recipient]) {
         let (shards, shard_bytes) = encode_shards(&message);
         let shards = Bytes::from(shards);
         for batch in Vec::from_iter((0..).zip(shards.chunks(shard_bytes))).chunks(SHARDS_PER_BATCH)
         {
-            for (destination, id) in recipients {
+            for (destination, id, lifetime) in recipients {
                 let datagrams = batch.iter().map(|&(index, shard)| {
                     let header = Datagram::Shard {
                         id: *id,
@@ -120,7 +122,11 @@ impl Backlog {
                     };
                     (header, shards.slice_ref(shard))
                 });
-                batches.push_back((destination.clone(), datagrams.collect()));
+                let batch = (destination.clone(), datagrams.collect());
+                match message.len() {
+                    ..MIN_BULK_BYTES => self.urgent.push_back(batch),
+                    _ => self.bulk.push_back((batch, lifetime.clone())),
+                }
             }
         }
     }

@@ -1,0 +1,91 @@
+//! While a quorum is healthy, the chain advances, whatever up to `f` other producers do.
+
+use meterchain_simulation::{DiskFault, Fault, Scenario};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+use crate::{assert_reached, run_checked};
+
+const FAULT_START_MS: u64 = 3_000;
+/// The impaired producers have shown by then what they can do.
+const SPLIT_START_MS: u64 = 9_000;
+const DURATION_MS: u64 = 32_000;
+const MAX_GAP_MS: u64 = 3_000;
+
+const IMPAIRMENTS: [Fault; 5] = [
+    Fault::SlowCpu { factor: 100 },
+    Fault::SlowCpu { factor: 400 },
+    Fault::SlowBlockLog { sync_ms: 5_000 },
+    Fault::Crash(DiskFault::Kill),
+    Fault::Pause,
+];
+
+/// Returns a run in which `f` producers are impaired. Every second or two, the packets from one healthy
+/// producer to another are held for just long enough that a view can be split.
+fn generate_scenario(seed: u64) -> Scenario {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let producer_count = *[4, 7].choose(rng).unwrap();
+    let healthy_indexes = Vec::from_iter((producer_count - 1) / 3..producer_count);
+    let mut scenario = Scenario {
+        transfers_per_second: 40,
+        transaction_time_us: 2_000,
+        ..Scenario::new(seed, producer_count, DURATION_MS)
+    };
+    for index in 0..healthy_indexes[0] {
+        // The first one is always alive, and cannot keep up.
+        let impairments = &IMPAIRMENTS[..if index == 0 { 3 } else { IMPAIRMENTS.len() }];
+        let fault = *impairments.choose(rng).unwrap();
+        scenario.add_fault(FAULT_START_MS, DURATION_MS - FAULT_START_MS, [index], fault);
+    }
+    let mut start_ms = SPLIT_START_MS;
+    while start_ms < DURATION_MS {
+        let indexes = Vec::from_iter(healthy_indexes.sample(rng, 2).copied());
+        let fault = Fault::BlockedLink {
+            destination_index: indexes[1],
+        };
+        scenario.add_fault(start_ms, rng.random_range(400..700), [indexes[0]], fault);
+        start_ms += rng.random_range(1_200..2_000);
+    }
+    scenario
+}
+
+fn check_gap_in_finality(seed: u64) {
+    let scenario = generate_scenario(seed);
+    let report = run_checked(&scenario);
+    let gaps_ms = (report.producers.windows(2))
+        .filter(|pair| pair[1].0 > SPLIT_START_MS && pair[0].0 < DURATION_MS)
+        .map(|pair| (pair[1].0 - pair[0].0, pair[0].0));
+    let (gap_ms, start_ms) = gaps_ms.max().unwrap();
+    assert!(
+        gap_ms <= MAX_GAP_MS,
+        "seed {seed}: no final block for {gap_ms} ms from {start_ms} ms on, with {:?}",
+        &scenario.faults[..2]
+    );
+    assert_reached(&report, "chain.final_blocks", 40);
+}
+
+#[test]
+fn split_view_waits_for_no_impaired_producer() {
+    (1..=12).into_par_iter().for_each(check_gap_in_finality);
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn split_view_waits_for_no_impaired_producer_in_further_seeds() {
+    (13..=48).into_par_iter().for_each(check_gap_in_finality);
+}
+
+#[test]
+fn restarted_producer_whose_port_drops_connections_completes_the_quorum() {
+    (1..4_usize).into_par_iter().for_each(|index| {
+        let mut scenario = Scenario::new(1, 4, 30_000);
+        scenario.add_fault(3_000, 27_000, [0], Fault::Crash(DiskFault::Kill));
+        scenario.add_fault(4_000, 26_000, [index], Fault::UnansweredDials);
+        scenario.add_fault(5_000, 2_000, [index], Fault::Crash(DiskFault::Kill));
+        let blocks = run_checked(&scenario).producers;
+        let is_resumed = (blocks.iter()).any(|(time_ms, _)| (7_000..20_000).contains(time_ms));
+        assert!(is_resumed, "index={index}: {blocks:?}");
+    });
+}
