@@ -147,7 +147,6 @@ impl Publisher<'_> {
         self.api.release_blocks();
         let mut interests = shared.interests.lock();
         interests.remove_unused_ids(header.slot, |id| self.api.is_watched(id));
-        (shared.metrics.pending_transactions).set(interests.count_pending_ids() as i64);
         Ok(())
     }
 

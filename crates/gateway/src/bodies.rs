@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use crate::error::{LinkError, Violation};
+use crate::link::Link;
 use crate::shared::Session;
 
 /// The digests of two million transactions.
@@ -98,7 +99,14 @@ impl BodyVerifier {
         }
         let block = match proven.block.entries.len() == proven.proof.entry_count as usize {
             true => proven.block.clone(),
-            false => fetch_whole_block(session, header).await?,
+            false => {
+                let link = if is_live {
+                    &session.bodies
+                } else {
+                    &session.queries
+                };
+                fetch_whole_block(link, header).await?
+            }
         };
         let summary = spawn_blocking(move || BodySummary::from_block(&block)).await;
         let summary = summary.map_err(LinkError::closed)?;
@@ -116,18 +124,15 @@ impl BodyVerifier {
     }
 }
 
-/// Returns `header` with the entries that `session` gives for it.
-async fn fetch_whole_block(
-    session: &Session,
-    header: &Arc<SignedHeader>,
-) -> Result<Block, LinkError> {
+/// Returns `header` with the entries that `link` gives for it.
+async fn fetch_whole_block(link: &Link, header: &Arc<SignedHeader>) -> Result<Block, LinkError> {
     let search = BlockSearch {
         selector: Selector::Everything,
         first_height: header.height,
         last_height: header.height,
         should_skip_empty: false,
     };
-    match session.call(Request::FindBlock(search)).await? {
+    match link.call(Request::FindBlock(search)).await? {
         Reply::Block(_, Some(whole)) => Ok(Block {
             header: header.clone(),
             entries: whole.block.entries,

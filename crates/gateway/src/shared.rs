@@ -74,13 +74,15 @@ pub struct FollowerView {
     pub error: Option<String>,
 }
 
-/// The connections to one follower, until either fails or the follower is replaced.
+/// The connections to one follower, until one fails or the follower is replaced.
 pub struct Session {
     pub follower_index: usize,
     /// Blocks, and the requests whose order relative to them matters.
     pub feed: Arc<Link>,
     /// All other requests, whose large replies must not delay a block.
     pub queries: Arc<Link>,
+    /// The whole bodies of new blocks of protocol version 5, which must not wait behind those replies.
+    pub bodies: Arc<Link>,
     pub end: watch::Sender<Option<Arc<LinkError>>>,
 }
 
@@ -89,7 +91,7 @@ impl Session {
         (self.end).send_modify(|end| *end = end.take().or(Some(Arc::new(cause))));
     }
 
-    /// Both connections have heartbeats, and those of `queries` wait behind no block.
+    /// All connections have heartbeats, and those of `queries` wait behind no block.
     pub fn get_silence(&self) -> Duration {
         let silence = self.feed.arrivals.lock().silence;
         silence.min(self.queries.arrivals.lock().silence)

@@ -25,6 +25,7 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_BATCH_BYTES: usize = 256 << 10;
 /// One slot, after which a full mempool has room again.
 const RESUBMISSION_INTERVAL: Duration = Duration::from_millis(500);
+const COUNT_INTERVAL: Duration = Duration::from_millis(500);
 
 type AdmissionSender = oneshot::Sender<Vec<Admission>>;
 
@@ -95,6 +96,15 @@ pub async fn send_batches(shared: &Arc<Shared>) -> Infallible {
                 tokio::spawn(send_batch(shared.clone(), batch, min_heights));
             }
         }
+    }
+}
+
+/// Counts the pending transactions, also while no block arrives.
+pub async fn count_pending_transactions(shared: &Shared) -> Infallible {
+    loop {
+        let pending_count = shared.interests.lock().count_pending_ids();
+        (shared.metrics.pending_transactions).set(pending_count as i64);
+        sleep(COUNT_INTERVAL).await;
     }
 }
 
@@ -236,8 +246,6 @@ pub async fn resubmit_transactions(
             }
         }
         drop(calls);
-        let pending_count = shared.interests.lock().count_pending_ids();
-        (shared.metrics.pending_transactions).set(pending_count as i64);
         sleep(RESUBMISSION_INTERVAL).await;
         let interests = shared.interests.lock();
         retries.retain(|transaction| interests.is_pending(&transaction.id()));

@@ -25,7 +25,7 @@ use crate::follower::{connect_follower, find_obstacle};
 use crate::shared::{Follower, Session, Shared};
 use crate::state::ProvenState;
 use crate::state_reads::send_reads;
-use crate::submissions::{resubmit_transactions, send_batches};
+use crate::submissions::{count_pending_transactions, resubmit_transactions, send_batches};
 use crate::upstream::Followers;
 use crate::verifier::Verifier;
 
@@ -113,6 +113,7 @@ impl Gateway {
         tokio::select! {
             (lineage, ..) = select_all(sessions) => lineage,
             never = select_followers(&self.shared) => match never {},
+            never = count_pending_transactions(&self.shared) => match never {},
             never = send_reads(&self.shared) => match never {},
             never = send_batches(&self.shared) => match never {},
         }

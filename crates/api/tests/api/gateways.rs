@@ -339,8 +339,9 @@ fn transaction_of_a_skipped_block_stops_being_pending() {
             let has_pending_count = async |count: usize| {
                 gateway.server.get_json("/v1/status").await["pending_count"] == count
             };
-            fixture.follower.finalize_block(&[]);
             wait_until(async || has_pending_count(2).await).await;
+            fixture.follower.finalize_block(&[]);
+            fixture.wait_for_gateway(&gateway).await;
 
             let skipped = &transactions[..1];
             if has_failover {
