@@ -104,6 +104,7 @@ fn invalid_copies_do_not_replace_a_pending_transaction() {
                 Relay::start(&fixture.admin_address).await,
                 Relay::start(&replica.admin_address).await,
             ];
+            relays[1].disconnect_follower();
             if is_revision_1 {
                 relays[0].connect_revision_1(&fixture.admin_address);
             }
@@ -127,6 +128,7 @@ fn invalid_copies_do_not_replace_a_pending_transaction() {
                 assert_eq!(results.await.unwrap()[0]["status"], "pending");
             }
             gateway.relays[0].disconnect_follower();
+            gateway.relays[1].connect_follower(&replica.admin_address);
             replica.server.wait_until_pending(&valid).await;
         });
     }
@@ -280,7 +282,17 @@ fn recovery_by_a_replaced_operator_key_is_refused_by_running_and_starting_gatewa
             Relay::start(addresses[0]).await,
             Relay::start(addresses[1]).await,
         ];
+        // This gateway gets no block, and so must read the keys from its other follower.
+        relays[0].disconnect_follower();
+        relays[1].set_filter(|message| {
+            matches!(
+                message,
+                FollowerMessage::Status(_) | FollowerMessage::Reply(..)
+            )
+        });
         let starting = fixture.start_gateway_with(Lineage::default(), relays).await;
+        wait_until(async || starting.get_follower(1).await["height"] == 2).await;
+        starting.relays[0].connect_follower(addresses[0]);
         for mut gateway in [running, starting] {
             let later_lineage = std::mem::replace(
                 &mut gateway.later_lineage,

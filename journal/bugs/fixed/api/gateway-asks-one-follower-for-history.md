@@ -1,0 +1,13 @@
+# A gateway asks only its active follower for history
+
+**Found by** a model that tested the gateways. While the active follower had started from a snapshot, a final transaction was `unknown` and feeds ended with `history_unavailable`, although a standby had the blocks.
+
+**Cause.** Every request went to the active follower.
+
+**Fix.** Lookups, searches, headers and forwarded requests go to each usable standby if the active follower lacks the history.
+
+If no reachable follower has the block, the answer stays `unknown` with `history_unavailable`, where a follower says `final` with that error. A snapshot leaves a node the ids without their blocks' headers, so it can prove nothing. Passing on its word was rejected, because any faulty follower could then call any transaction final.
+
+**Cost.** One more request for each standby before such an error.
+
+**Test.** `standby_supplies_the_history_that_the_active_follower_lacks`, seen failing without the fix.
