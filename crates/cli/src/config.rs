@@ -1,5 +1,6 @@
 //! `meterchain config`: a node's configuration file and its systemd unit.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf, absolute};
 
@@ -265,7 +266,12 @@ fn list_notes(
 }
 
 fn render_unit(config_path: &Path, user: Name) -> anyhow::Result<String> {
-    let (data_directory, record_directory, archive) = match load_role_config(config_path)? {
+    let config = load_role_config(config_path)?;
+    let record_paths = match &config {
+        RoleConfig::Node(config) => render_record_paths(config_path, config)?,
+        RoleConfig::Gateway(_) => String::new(),
+    };
+    let (data_directory, record_directory, archive) = match config {
         RoleConfig::Node(config) => (
             config.data_directory,
             config.record_directory,
@@ -288,8 +294,38 @@ fn render_unit(config_path: &Path, user: Name) -> anyhow::Result<String> {
         // Only command arguments are subject to variable substitution.
         config = quote_unit_path(config_path)?.replace('$', "$$"),
         writable_paths = writable_paths,
+        record_paths = record_paths,
         data_directory = quote_unit_path(&data_directory)?,
         upgrade_exit_code = crate::UPGRADE_REQUIRED_EXIT_CODE,
+    ))
+}
+
+/// Returns the lines that let a producer or a writer without `record_directory` record its recoveries.
+fn render_record_paths(config_path: &Path, config: &NodeConfig) -> anyhow::Result<String> {
+    let key_file = config
+        .producer
+        .as_ref()
+        .map(|producer| producer.key_file.as_path());
+    let writes_archive = (config.archive.as_ref()).is_some_and(|archive| !archive.read_only);
+    if config.record_directory.is_some() || !(key_file.is_some() || writes_archive) {
+        return Ok(String::new());
+    }
+    let join_paths = |paths: BTreeSet<&Path>| {
+        let quote_path = |path| Ok(quote_unit_path(path)?.replacen('"', "\"-", 1));
+        anyhow::Ok(
+            paths
+                .into_iter()
+                .map(quote_path)
+                .collect::<anyhow::Result<Vec<_>>>()?
+                .join(" "),
+        )
+    };
+    let listed_files = || key_file.into_iter().chain([config.genesis_file.as_path()]);
+    let other_files = [config_path, &config.relay.network_key_file];
+    Ok(format!(
+        "# The node records each recovery in KEY_FILE.chains or GENESIS_FILE.chains.\nReadWritePaths={}\nReadOnlyPaths={}\n",
+        join_paths(listed_files().filter_map(Path::parent).collect())?,
+        join_paths(listed_files().chain(other_files).collect())?,
     ))
 }
 

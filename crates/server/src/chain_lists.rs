@@ -17,11 +17,11 @@ use crate::files::read_key_file;
 /// The list in `record_directory`.
 const RECORD_FILE_NAME: &str = "chains";
 
-/// An incarnation in which some node on this machine has started.
+/// An incarnation that some node on this machine has recorded.
 pub struct StartedIncarnation {
     /// The incarnation.
     pub incarnation: Incarnation,
-    /// Whether that node had the producer key of the one that asks or, without a key, its name.
+    /// Whether that node has started in it, and had the producer key of the one that asks or, without a key, its name.
     pub is_own: bool,
 }
 
@@ -88,15 +88,38 @@ impl DataDirectory {
         Ok(lists.into_iter().filter_map(create_list).collect())
     }
 
-    /// Records outside the data directory that the node has started in `incarnation`, so that a later
-    /// recovery from an older backup creates a new one. One writable list is enough.
+    /// Records outside the data directory that `incarnation` exists, so that a later recovery from an
+    /// older backup takes a higher number.
+    pub fn record_recovery(
+        &self,
+        config: &NodeConfig,
+        incarnation: Incarnation,
+    ) -> anyhow::Result<()> {
+        self.add_incarnation_line(config, incarnation, " (chain resume)")
+    }
+
+    /// Like [`Self::record_recovery`], and also that the node has started in `incarnation`, so that it
+    /// never starts that one a second time.
     pub(crate) fn record_incarnation(
         &self,
         config: &NodeConfig,
         incarnation: Incarnation,
     ) -> anyhow::Result<()> {
+        self.add_incarnation_line(config, incarnation, "")
+    }
+
+    /// One writable list is enough.
+    fn add_incarnation_line(
+        &self,
+        config: &NodeConfig,
+        incarnation: Incarnation,
+        suffix: &str,
+    ) -> anyhow::Result<()> {
         let (paths, node) = locate_incarnation_lists(config)?;
-        let line = format!("{} incarnation {incarnation} {node}", self.get_chain_id());
+        let line = format!(
+            "{} incarnation {incarnation} {node}{suffix}",
+            self.get_chain_id()
+        );
         let add_line = |path| {
             ChainList {
                 path,
@@ -109,9 +132,13 @@ impl DataDirectory {
             .map(add_line)
             .reduce(Result::or)
             .unwrap_or(Ok(()))
+            .with_context(|| format!(
+                "cannot record incarnation {}, so a later recovery could reuse it; if the node's files are read-only, set record_directory or generate the systemd unit again",
+                incarnation.number
+            ))
     }
 
-    /// Returns what [`Self::record_incarnation`] has recorded.
+    /// Returns what [`Self::record_recovery`] and [`Self::record_incarnation`] have recorded.
     pub fn list_started_incarnations(
         &self,
         config: &NodeConfig,
@@ -152,7 +179,7 @@ impl ChainList {
 
     fn add_line(&self) -> anyhow::Result<()> {
         let Self { path, line } = self;
-        if self.has_line().unwrap_or(false) {
+        if read_chain_list(path).is_ok_and(|text| text.lines().any(|other| other == line)) {
             return Ok(());
         }
         let append_line = || {

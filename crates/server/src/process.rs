@@ -171,9 +171,11 @@ async fn serve_node(
                 .get_archive()
                 .is_some_and(|archive| archive.is_writable()))
     {
-        warn!(
-            "{error:#}; add it yourself, so that `meterchain chain resume` never reuses this incarnation"
-        );
+        // A refusal would not undo the blocks that the node already has of this incarnation.
+        if node.final_state().header.height <= recovery.height {
+            return Err(error);
+        }
+        warn!("{error:#}");
     }
     // A producer can join without `chain create`.
     if config.producer.is_some()

@@ -78,6 +78,7 @@ impl ResumeOptions {
             writes_archive || is_archived || abandoned_count == 0,
             "the archive has {abandoned_count} later blocks, which this node cannot abandon with archive.read_only; run the command first on a node that writes to the archive"
         );
+        directory.record_recovery(config, incarnation)?;
         (history.archive_lineage(&signed)).context("cannot record the recovery in the archive")?;
         let rules = match &signed.header().next_epoch {
             Some(next_epoch) => next_epoch.get_rules()?,

@@ -71,6 +71,59 @@ fn producer_with_mounted_secrets_creates_its_chain_once_and_resumes_it() {
 }
 
 #[test]
+fn recovery_that_cannot_be_recorded_is_refused_and_the_unit_can_record_it() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.wipe_node("p0");
+    let unit = devnet.run_command("config systemd net/nodes/p0/config.toml");
+    let list_paths = |name: &str| {
+        let lines = unit
+            .stdout
+            .lines()
+            .filter_map(|line| line.strip_prefix(name));
+        lines.collect::<String>()
+    };
+    assert!(
+        list_paths("ReadWritePaths=").contains("/net/nodes/p0\""),
+        "{unit:?}"
+    );
+    assert!(
+        list_paths("ReadOnlyPaths=").contains("/producer.key\""),
+        "{unit:?}"
+    );
+
+    let original = devnet.load_config("p0");
+    let genesis_file = mount_file(&devnet, "net/genesis.json", 0o444);
+    let key_file = mount_file(&devnet, "net/nodes/p0/producer.key", 0o440);
+    symlink("..2027_01_01", devnet.get_path("secrets/..data")).unwrap();
+    let use_read_only_files = || {
+        devnet.edit_config("p0", |config| {
+            config.genesis_file = genesis_file.clone();
+            config.producer.as_mut().unwrap().key_file = key_file.clone();
+        })
+    };
+    let resume_chain = |name: &str| {
+        let options = format!("--config net/nodes/p0/config.toml --height 0 --recovery {name}");
+        devnet.run_command(&format!("chain resume {options}"))
+    };
+    use_read_only_files();
+    resume_chain("first.recovery").expect_failure("set record_directory");
+    devnet.edit_config("p0", |config| *config = original.clone());
+    resume_chain("first.recovery").expect_success();
+    use_read_only_files();
+    (devnet.run_command("node --config net/nodes/p0/config.toml"))
+        .expect_failure("cannot record incarnation 1");
+
+    // The command's own record is enough for the next number.
+    devnet.edit_config("p0", |config| *config = original);
+    devnet.wipe_node("p0");
+    let completion = resume_chain("second.recovery").expect_success();
+    assert!(
+        completion.stdout.contains("in incarnation 2"),
+        "{completion:?}"
+    );
+}
+
+#[test]
 fn only_the_owner_may_write_a_key_and_only_the_group_may_also_read_it() {
     let workspace = Workspace::new();
     workspace.run_json("key generate a.key");
