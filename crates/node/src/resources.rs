@@ -17,10 +17,10 @@ pub trait NodeListener: Send + Sync {
     fn publish_final(&self, block: &FinalBlock, state: &ChainState);
 
     /// Follows each [`Self::publish_final`], on a thread for which no client waits.
-    fn release_blocks(&self) {}
+    fn release_blocks(&self);
 
     /// Takes a follower's newest final blocks as soon as they are verified, before their replay.
-    fn publish_certified(&self, _block: &FinalBlock) {}
+    fn publish_certified(&self, block: &FinalBlock);
 
     /// Takes the node's position whenever it may have changed.
     fn publish_sync_report(&self, report: SyncReport);

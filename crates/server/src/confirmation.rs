@@ -55,6 +55,10 @@ impl NodeListener for ConfirmingListener {
         self.api.publish_final(block, state);
     }
 
+    fn release_blocks(&self) {
+        self.api.release_blocks();
+    }
+
     fn publish_certified(&self, block: &FinalBlock) {
         self.api.publish_certified(block);
     }

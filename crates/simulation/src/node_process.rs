@@ -75,6 +75,8 @@ impl NodeListener for CheckingListener {
         checker.check_state(&self.machine.name, state);
     }
 
+    fn release_blocks(&self) {}
+
     fn publish_certified(&self, FinalBlock { block, .. }: &FinalBlock) {
         let lag = block
             .header

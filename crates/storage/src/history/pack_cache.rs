@@ -34,6 +34,7 @@ impl PackCache {
         packs.retain(|pack| !has_height(pack));
         if result.is_ok() {
             packs.truncate(CACHED_PACK_COUNT - 1);
+            packs.iter().for_each(|other| other.release_large_block());
             packs.push_front(pack);
         }
         result

@@ -12,7 +12,7 @@ use super::catalog::{Catalog, HistoryStart};
 use super::error::{HistoryError, Result};
 use super::pack::{Pack, PackIndex};
 use super::stored_transaction::StoredTransaction;
-use super::tags::{TopicSource, get_sponsor_tag};
+use super::tags::{ANY_TOPIC_TAG, TopicSource, get_sponsor_tag};
 use super::verified_indexes::IndexSearch;
 
 /// The cost of one indexed entry or local index, relative to an entry that is read in sequence.
@@ -76,7 +76,8 @@ pub struct HistoryFilter {
     pub slots: Range<u64>,
     /// Their sender. With `sponsor`, a transaction has to match only one of the two.
     pub sender: Option<Name>,
-    /// The sponsor that paid for them. Anyone can name a sponsor in a transaction that is rejected.
+    /// The sponsor that paid for them. Anyone can name a sponsor in a transaction that is rejected, so
+    /// that matches only if the chain itself has sent it.
     pub sponsor: Option<Name>,
     /// A topic of one of their events.
     pub topic: Option<String>,
@@ -108,7 +109,8 @@ impl HistoryFilter {
         let has_account = self.sender.or(self.sponsor).is_none()
             || self.sender == Some(transaction.sender)
             || (self.sponsor == Some(transaction.get_payer())
-                && stored.entry.receipt.outcome() != Outcome::Rejected);
+                && (stored.entry.receipt.outcome() != Outcome::Rejected
+                    || transaction.is_scheduled()));
         let mut calls = (transaction.iter_calls())
             .filter(|call| self.action.is_none_or(|name| name == *call.action));
         if !has_account || !self.slots.contains(&stored.slot) || calls.clone().next().is_none() {
@@ -245,6 +247,9 @@ impl Scan<'_> {
             if let Some(tag) = &self.tag {
                 let (tags, entry_count) = history.load_logged_tags(catalog, self.source, height)?;
                 ranges.extend(tags.find_entries(tag));
+                if self.filter.topic.is_some() {
+                    ranges.extend(tags.find_entries(ANY_TOPIC_TAG));
+                }
                 ranges.sort_by_key(|range| range.start);
                 cost = 1 + entry_count;
             }
@@ -272,10 +277,16 @@ impl Scan<'_> {
 
     fn search_pack(&mut self, history: &HistoryStore, pack: &Pack, pack_cost: usize) -> Flow {
         let mut indexes = IndexSearch::new(history, pack, self.tag.as_ref().map(|_| self.source));
-        let tagged = match &self.tag {
+        let mut tagged = match &self.tag {
             Some(tag) => indexes.find_ordinals(PackIndex::Tags, tag)?,
             None => Some(Vec::new()),
         };
+        if self.filter.topic.is_some()
+            && let Some(ordinals) = tagged
+        {
+            let unindexed = indexes.find_ordinals(PackIndex::Tags, ANY_TOPIC_TAG)?;
+            tagged = unindexed.map(|unindexed| [ordinals, unindexed].concat());
+        }
         let (ordinals, entry_cost) = match tagged {
             Some(mut ordinals) => {
                 let topic_sender = match self.topic_sender {

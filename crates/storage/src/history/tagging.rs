@@ -9,7 +9,7 @@ use super::HistoryStore;
 use super::block_reader::{BlockReader, PlainEntry};
 use super::error::{HistoryError, Result};
 use super::pack::append_tags;
-use super::tags::{BlockTags, TopicSource, list_tag_keys};
+use super::tags::{BlockTags, TagBudget, TopicSource};
 
 impl HistoryStore {
     /// Returns the tags of the logged block at `height`, and the number of entries that were decoded for that.
@@ -29,8 +29,9 @@ impl HistoryStore {
         let index = catalog.find_segment(height).and_then(|(segment, _)| {
             segment.read_block_index(height, |index| (index.list_tagged_entries(), index.totals))
         });
+        let mut budget = TagBudget::new();
         let mut add_entry = |entry: PlainEntry| -> Result<()> {
-            let keys = list_tag_keys(source, row.slot, (&entry.body, &entry.receipt), None)?;
+            let keys = budget.list_keys(source, row.slot, (&entry.body, &entry.receipt))?;
             tags.add_postings(&keys, &entry.range);
             tags.totals.add_receipt(&entry.receipt);
             Ok(())

@@ -6,7 +6,7 @@ use super::{BUCKET_COUNT, Pack, get_bucket};
 use crate::history::TopicSource;
 use crate::history::block_index::compute_key;
 use crate::history::error::Result;
-use crate::history::tags::list_tag_keys;
+use crate::history::tags::TagBudget;
 
 /// Each group of buckets has its own digest, so that a lookup reads only a part of an index.
 const GROUP_COUNT: u32 = 8;
@@ -79,14 +79,15 @@ impl Pack {
                     self.report_corruption(format!("block {height} has ordinals {ordinals:?}"))
                 );
             }
+            let mut budget = TagBudget::new();
             for (ordinal, entry) in ordinals.zip(block.entries.iter()) {
                 by_id.push((compute_key(&entry.transaction.id().0), ordinal));
                 by_sender.push((compute_key(entry.transaction.sender.as_bytes()), ordinal));
                 if let Some(source) = source {
-                    // See `has_sender_topics`.
                     let (body, slot) = (entry.transaction.body(), block.header.slot);
-                    let sender = Some(body.sender.as_str());
-                    let keys = list_tag_keys(source, slot, (body, &entry.receipt), sender)?;
+                    let mut keys = budget.list_keys(source, slot, (body, &entry.receipt))?;
+                    // See `has_sender_topics`.
+                    keys.retain(|key| *key != compute_key(body.sender.as_bytes()));
                     by_tag.extend(keys.into_iter().map(|key| (key, ordinal)));
                 }
             }

@@ -6,7 +6,7 @@ use super::threads::map_in_parallel;
 use super::{BUCKET_COUNT, Pack, get_bucket};
 use crate::history::error::Result;
 use crate::history::record::{RecordFile, RecordKind, SYNC_STEP_BYTES};
-use crate::history::tags::{TopicSource, list_tag_keys};
+use crate::history::tags::{TagBudget, TopicSource};
 use crate::history::totals::BlockTotals;
 
 const POSTING_BYTES: usize = 8;
@@ -48,9 +48,10 @@ pub fn append_tags(pack: &Pack, source: &dyn TopicSource) -> Result<u64> {
     let (mut tags, offset) = (TagWriter::default(), pack.get_length()?);
     for height in pack.header.heights.clone() {
         let (block, mut totals) = (pack.read_block(height)?.block, BlockTotals::default());
+        let mut budget = TagBudget::new();
         for entry in block.entries.iter() {
             let parts = (entry.transaction.body(), &*entry.receipt);
-            tags.add_entry(&list_tag_keys(source, block.header.slot, parts, None)?);
+            tags.add_entry(&budget.list_keys(source, block.header.slot, parts)?);
             totals.add_receipt(&entry.receipt);
         }
         tags.add_totals(totals);

@@ -12,6 +12,9 @@ use super::Pack;
 use super::chunk::Predictor;
 use crate::history::error::Result;
 
+/// Of the open packs, only the one that was read last keeps a decoded block above this encoded size.
+const LARGE_BLOCK_BYTES: u32 = 2 << 20;
+
 /// What a pack has verified. It stays in memory, because the file can change afterwards.
 pub(super) struct VerifiedContent {
     pub headers: Vec<(SignedHeader, Option<Certificate>)>,
@@ -91,6 +94,15 @@ impl Pack {
             *verified.last_block.lock() = Some(block.clone());
         }
         Ok(block)
+    }
+
+    /// Frees the last verified block if it is large.
+    pub fn release_large_block(&self) {
+        if let Some(verified) = &self.verified {
+            let is_large =
+                |block: &mut Arc<VerifiedBlock>| block.offsets.last() > Some(&LARGE_BLOCK_BYTES);
+            let _block = verified.last_block.lock().take_if(is_large);
+        }
     }
 
     fn get_cached_block(&self, height: u64) -> Option<Arc<VerifiedBlock>> {

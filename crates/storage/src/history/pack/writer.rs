@@ -17,7 +17,7 @@ use crate::history::block_index::compute_key;
 use crate::history::block_reader::{BlockReader, PlainEntry};
 use crate::history::error::{HistoryError, Result};
 use crate::history::record::{RecordFile, RecordKind, RecordLocation, SYNC_STEP_BYTES};
-use crate::history::tags::{BlockTags, TopicSource, list_tag_keys};
+use crate::history::tags::{BlockTags, TagBudget, TopicSource};
 
 /// A chunk ends at either limit. Reading one transaction decodes one chunk.
 const CHUNK_ENTRY_COUNT: usize = 128;
@@ -42,6 +42,8 @@ pub(in crate::history) struct PackWriter {
     id_keys: Vec<u32>,
     sender_keys: Vec<u32>,
     tags: Option<TagWriter>,
+    /// What remains for the current block.
+    tag_budget: TagBudget,
     headers: Vec<u8>,
 }
 
@@ -78,6 +80,7 @@ impl PackWriter {
             id_keys: Vec::new(),
             sender_keys: Vec::new(),
             tags: has_tags.then(TagWriter::default),
+            tag_budget: TagBudget::new(),
             headers: Vec::new(),
         })
     }
@@ -102,6 +105,7 @@ impl PackWriter {
         };
         let (first_ordinal, mut max_expiry_slot) = (self.id_keys.len() as u32, 0);
         let (mut batch, mut batch_bytes, mut tags) = (Vec::new(), 0, BlockTags::default());
+        self.tag_budget = TagBudget::new();
         while let Some(entry) = reader.read_entry().map_err(report_corruption)? {
             max_expiry_slot = max_expiry_slot.max(entry.body.expiry_slot);
             tags.totals.add_receipt(&entry.receipt);
@@ -148,19 +152,20 @@ impl PackWriter {
         source: Option<&dyn TopicSource>,
         tags: &mut BlockTags,
     ) -> Result<()> {
+        let budget = self.tag_budget;
         let mask_entry = |(entry, authorizations): NumberedEntry| {
             let (id, range) = (entry.body.compute_id(), entry.range.clone());
-            let tag_keys = source.map_or(Ok(Vec::new()), |source| {
-                list_tag_keys(source, predictor.slot, (&entry.body, &entry.receipt), None)
+            let entry_tags = source.map(|source| {
+                budget.read_tags(source, predictor.slot, (&entry.body, &entry.receipt))
             });
             let masked = MaskedEntry::new(entry, &id, authorizations, predictor);
-            (masked, range, compute_key(&id.0), tag_keys)
+            (masked, range, compute_key(&id.0), entry_tags)
         };
         let entries = map_in_parallel(take(batch), CHUNK_ENTRY_COUNT, mask_entry);
         let mut chunks = Vec::new();
-        for (masked, range, id_key, tag_keys) in entries {
-            if let Some(writer) = &mut self.tags {
-                let tag_keys = tag_keys?;
+        for (masked, range, id_key, entry_tags) in entries {
+            if let Some((writer, entry_tags)) = self.tags.as_mut().zip(entry_tags) {
+                let tag_keys = self.tag_budget.select_keys(entry_tags?);
                 writer.add_entry(&tag_keys);
                 tags.add_postings(&tag_keys, &range);
             }

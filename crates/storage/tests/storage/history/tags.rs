@@ -367,3 +367,101 @@ fn packing_stops_after_the_block_during_which_it_is_deferred() {
     store.set_packing_deferred(false);
     assert_eq!(store.pack_blocks_with_tags(ALL_TOPICS), Ok(true));
 }
+
+/// Returns a chain in which every third entry of the blocks 1 and 5 lists 30,000 topics.
+fn create_chain_with_long_topic_lists() -> Vec<FinalBlock> {
+    let mut chain = Vec::new();
+    for FinalBlock { block, .. } in create_tagged_chain(14) {
+        let mut entries = block.entries.to_vec();
+        if [1, 5].contains(&block.header.height) {
+            let topics = Vec::from_iter((0..30_000).map(|item| item.to_string())).join(",");
+            for salt in 1_000..1_030 {
+                let mut entry = create_entry(get_sender(salt), block.header.slot, salt);
+                let topics = if salt % 3 == 0 {
+                    topics.clone()
+                } else {
+                    "4".to_owned()
+                };
+                entry.receipt.events = vec![create_event("paid", topics)];
+                entries.push(entry);
+            }
+        }
+        chain.push(create_block(chain.last(), entries));
+    }
+    chain
+}
+
+#[test]
+fn index_of_a_block_is_bounded_and_searches_find_every_topic() {
+    let chain = create_chain_with_long_topic_lists();
+    let check_searches = |store: &HistoryStore| {
+        for (topic, min_count) in [("29999", 20), ("4", 60), ("30000", 0)] {
+            let filter = HistoryFilter {
+                topic: Some(topic.to_owned()),
+                ..HistoryFilter::default()
+            };
+            let mut expected = list_transactions(&chain);
+            expected.retain(|stored| !filter.find_events(stored, ALL_TOPICS).unwrap().is_empty());
+            expected.reverse();
+            assert!(expected.len() >= min_count);
+            assert!(
+                search_all_pages(store, &filter) == expected,
+                "topic {topic}"
+            );
+        }
+    };
+    let (file_system, store) = create_store(&chain, &create_config());
+    check_searches(&store);
+    pack_history(&store).unwrap();
+    let get_pack_bytes = || {
+        let pack = file_system.open_file("000000000000.pack");
+        pack.unwrap().get_length().unwrap()
+    };
+    let untagged_bytes = get_pack_bytes();
+    while store.index_pack_tags(ALL_TOPICS).unwrap() {}
+    assert!(
+        get_pack_bytes() - untagged_bytes < 600_000,
+        "the list has 2.4 MB"
+    );
+    check_searches(&store);
+
+    let objects = Arc::<MemoryStore>::default();
+    let writer = create_node(&objects, &chain[..1]);
+    writer.append_final(&chain[1..]).unwrap();
+    while writer.pack_blocks_with_tags(ALL_TOPICS).unwrap() {}
+    check_searches(&writer);
+    archive_history(&writer).unwrap();
+    // A node that never stored those packs verifies their indexes.
+    let reader = create_node(&objects, &chain[..1]);
+    install_snapshot(&reader, &chain[..=12]).unwrap();
+    extend_history(&reader, &chain).unwrap();
+    reader.refresh_archive_start().unwrap();
+    check_searches(&reader.with_archive());
+    assert_eq!(reader.get_archive().unwrap().get_error_count(), 0);
+}
+
+#[test]
+fn history_of_a_sponsor_has_only_those_rejections_that_the_chain_has_sent() {
+    let (sponsor, mut chain) = (get_sender(0), create_chain(1));
+    let entries = [Name::SYSTEM, get_sender(1)].map(|sender| {
+        let mut entry = create_entry(sender, get_block_slot(1), 1);
+        let mut body = entry.transaction.body().clone();
+        (body.options.sponsor, body.options.incarnation) = (Some(sponsor), Some(0));
+        let mut authorizations = entry.transaction.authorizations().to_vec();
+        authorizations.retain(|_| !body.is_scheduled());
+        entry.transaction = SignedTransaction::new(body, authorizations);
+        entry.receipt.error_code = Some(ErrorCode::AllowanceExceeded);
+        assert_eq!(entry.receipt.outcome(), Outcome::Rejected);
+        entry
+    });
+    chain.push(create_block(chain.last(), entries.to_vec()));
+    let (_, store) = create_store(&chain, &create_config());
+    let filter = HistoryFilter {
+        sponsor: Some(sponsor),
+        ..create_sender_filter(sponsor)
+    };
+    assert_eq!(
+        search_all_pages(&store, &filter),
+        list_transactions(&chain)[..1]
+    );
+}

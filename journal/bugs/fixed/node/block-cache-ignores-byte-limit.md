@@ -1,0 +1,11 @@
+# The cache of recent blocks ignored its limit of bytes
+
+**Found by** a model that put 0.5.0 under stress. Blocks of 12 MB added 65 MB each until a producer and a follower aborted under a cap of 2.5 GiB.
+
+**Cause.** `NodeListener::release_blocks` applies the limit, and had an empty default. The listener that wraps the API on every real node did not forward it.
+
+**Fix.** It forwards the call, and the trait has no default methods.
+
+**Cost.** None.
+
+**Test.** A listener without the method does not compile. In the tester's script the producer now peaks at 734 MiB and the follower at 551 MiB.
