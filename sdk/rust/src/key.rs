@@ -9,7 +9,8 @@ use crate::{Data, Name};
 
 /// One part of a key: an integer, a `bool`, a [`Name`], a `String` or a byte array.
 ///
-/// The byte order of the encodings equals the order of the values.
+/// The byte order of the encodings equals the order of the values. Clients encode a key by its
+/// [`Data::TYPE`], so a type that wraps one of these must forward both methods to it.
 pub trait KeyPart: Data {
     /// Whether the contract defines this type, and so can change its encoding.
     #[doc(hidden)]
@@ -17,12 +18,24 @@ pub trait KeyPart: Data {
 
     /// Appends the order-preserving encoding to `output`.
     fn encode_part(&self, output: &mut Vec<u8>) {
+        const { check_data_encoding(Self::TYPE) };
         self.encode(output);
     }
 
     /// Decodes a part from the start of `input` and advances `input` past it.
     fn decode_part(input: &mut &[u8]) -> Option<Self> {
+        const { check_data_encoding(Self::TYPE) };
         Self::decode(input)
+    }
+}
+
+/// Fails unless the [`Data`] encoding of `part_type` is also its encoding in a key.
+const fn check_data_encoding(part_type: Type) {
+    if let Type::Primitive(name) = part_type {
+        assert!(
+            matches!(name.as_bytes(), b"bool" | b"u8"),
+            "a `KeyPart` that wraps an integer, a `Name` or a `String` must forward `encode_part` and `decode_part` to it"
+        );
     }
 }
 

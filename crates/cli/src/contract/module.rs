@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use meterchain_abi::Abi;
+use meterchain_abi::{Abi, Table};
 use meterchain_sdk::{ContractError, SdkError};
 use meterchain_types::Rules;
 use wasmparser::{Operator, Parser, Payload};
@@ -11,6 +11,9 @@ use wasmparser::{Operator, Parser, Payload};
 use super::draw_paths::check_draw_paths;
 use super::index_identity::{check_module_identity, insert_module_identity};
 use super::toolchain::STACK_BYTES;
+
+/// The initial stack pointer of a module that [`mark_module`] has changed, and its LEB128 encoding.
+const MARKED_STACK_POINTER: (i32, [u8; 3]) = (STACK_BYTES - 16, [0xf0, 0xff, 0x01]);
 
 /// Reads a module, and checks that some protocol version accepts it, that it has a valid ABI,
 /// that it does not wrap and that no call in it cancels a draw. Its actions get their names, and its indexes their identities.
@@ -85,9 +88,27 @@ fn list_capitalized_actions(code: &[u8]) -> Vec<(usize, String)> {
 pub fn check_overflow_protection(code: &[u8]) -> Result<()> {
     ensure!(
         !uses_rust_sdk(code)
-            || find_stack_pointer(code).is_none_or(|address| address == STACK_BYTES),
+            || find_stack_pointer(code).is_none_or(|(_, address)| [
+                STACK_BYTES,
+                MARKED_STACK_POINTER.0
+            ]
+            .contains(&address)),
         "the Rust module was built without the contract flags, so its arithmetic can wrap; build it with `meterchain contract build`"
     );
+    Ok(())
+}
+
+/// Makes the commands of earlier releases refuse a module that has a hashed table or an index. Those
+/// of 0.4.0 would deploy it without the checks that keep its rows, but they accept only one stack size.
+pub fn mark_module(code: &mut [u8]) -> Result<()> {
+    let abi = Abi::from_wasm(code)?;
+    let needs_checks = !abi.indexes().is_empty() || abi.tables().iter().any(Table::is_hashed);
+    if needs_checks && let Some((offset, STACK_BYTES)) = find_stack_pointer(code) {
+        // The address follows a one-byte opcode. A longer encoding keeps its continuation bit.
+        let (address, [low, middle, high]) = (&mut code[offset + 1..], MARKED_STACK_POINTER.1);
+        let continuation_bit = address[2] & 0x80;
+        address[..3].copy_from_slice(&[low, middle, high | continuation_bit]);
+    }
     Ok(())
 }
 
@@ -96,8 +117,9 @@ pub fn uses_rust_sdk(code: &[u8]) -> bool {
     Abi::from_wasm(code).is_ok_and(|abi| abi.get_error_name(sdk_error_code).is_some())
 }
 
-/// The linker makes the stack pointer the first global, and puts the stack at address 0.
-fn find_stack_pointer(code: &[u8]) -> Option<i32> {
+/// The linker makes the stack pointer the first global, and puts the stack at address 0. Returns the
+/// offset of the instruction that sets it, and its address.
+fn find_stack_pointer(code: &[u8]) -> Option<(usize, i32)> {
     let globals = Parser::new(0)
         .parse_all(code)
         .find_map(|payload| match payload {
@@ -105,8 +127,8 @@ fn find_stack_pointer(code: &[u8]) -> Option<i32> {
             _ => None,
         })?;
     let global = globals.into_iter().next()?.ok()?;
-    match global.init_expr.get_operators_reader().read().ok()? {
-        Operator::I32Const { value } if global.ty.mutable => Some(value),
+    match (global.init_expr.get_operators_reader().read_with_offset()).ok()? {
+        (Operator::I32Const { value }, offset) if global.ty.mutable => Some((offset, value)),
         _ => None,
     }
 }

@@ -10,7 +10,7 @@ use meterchain_types::{Hash, Name, Rules};
 use serde::Deserialize;
 
 use super::draw_paths::check_draw_paths;
-use super::module::read_module;
+use super::module::{mark_module, read_module};
 use super::toolchain::{WASM_TARGET, create_wasm_cargo_command, list_contract_flags};
 use crate::output::Output;
 
@@ -122,7 +122,8 @@ impl Project {
             })
             .context("cargo reported no .wasm file")?;
         let path = self.directory.join(format!("{}.wasm", self.name));
-        let code = read_module(&artifact)?;
+        let mut code = read_module(&artifact)?;
+        mark_module(&mut code)?;
         check_draw_paths(
             Rules::find(protocol_version).unwrap_or(Rules::LATEST),
             &code,

@@ -260,6 +260,51 @@ fn sdk_does_not_build_with_the_flags_of_release_0_4_0() {
 }
 
 #[test]
+fn module_whose_upgrade_needs_checks_fails_the_stack_check_of_release_0_4_0() {
+    let workspace = Workspace::new();
+    workspace.run_json("contract new game");
+    for (key_type, is_accepted) in [("u32", true), ("String", false)] {
+        let source = format!(
+            r#"#[table] const LEVELS: Table<{key_type}, u8> = Table::new("levels");
+               #[action] pub fn set(key: {key_type}) {{ LEVELS.set(&key, &1) }}"#
+        );
+        write_source(&workspace, "game", &source);
+        run_offline(&workspace, "game", "contract build").expect_success();
+        let code = std::fs::read(workspace.get_path("game/game.wasm")).unwrap();
+        // The global section starts with the mutable `i32` that is the stack pointer, at 32,768.
+        let stack_pointer = [0x7f, 0x01, 0x41, 0x80, 0x80, 0x02, 0x0b];
+        let has_stack_pointer = code.windows(7).any(|bytes| bytes == stack_pointer);
+        assert_eq!(has_stack_pointer, is_accepted, "{key_type}");
+    }
+}
+
+#[test]
+fn key_type_whose_encoding_would_contradict_the_abi_does_not_build() {
+    let workspace = Workspace::new();
+    workspace.run_json("contract new game");
+    let build_key = |integer: &str, methods: &str| {
+        let source = format!(
+            r#"pub struct Id({integer});
+               impl Data for Id {{
+                   const TYPE: meterchain_sdk::abi::Type = {integer}::TYPE;
+                   fn encode(&self, output: &mut Vec<u8>) {{ self.0.encode(output) }}
+                   fn decode(input: &mut &[u8]) -> Option<Self> {{ Data::decode(input).map(Self) }}
+               }}
+               impl meterchain_sdk::KeyPart for Id {{ {methods} }}
+               #[table] const OWNERS: Table<Id, u8> = Table::new("owners");
+               #[action] pub fn set(id: Id) {{ OWNERS.set(&id, &1) }}"#
+        );
+        write_source(&workspace, "game", &source);
+        run_offline(&workspace, "game", "contract build")
+    };
+    build_key("u16", "").expect_failure("must forward `encode_part` and `decode_part`");
+    build_key("u8", "").expect_success();
+    let methods = "fn encode_part(&self, output: &mut Vec<u8>) { self.0.encode_part(output) }
+                   fn decode_part(input: &mut &[u8]) -> Option<Self> { u16::decode_part(input).map(Self) }";
+    build_key("u16", methods).expect_success();
+}
+
+#[test]
 fn call_that_would_cancel_a_draw_does_not_build() {
     let workspace = Workspace::new();
     workspace.run_json("contract new game");
