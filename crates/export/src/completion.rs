@@ -4,12 +4,13 @@ use anyhow::Context;
 use meterchain_client::{Client, NodeClient};
 use serde_json::{Value, json};
 
-/// Half of the decoded bytes after which a node's response has hex for values that match their ABI.
+/// A node of release 0.5.0 does not mark a truncated receipt. This is half of its limit of decoded bytes.
 const MIN_TRUNCATED_BYTES: usize = 16 << 20;
 
 /// Returns whether `receipt`, from a response of `response_bytes`, may have hex only because that was too large.
 pub fn is_truncated(receipt: &Value, response_bytes: usize) -> bool {
-    response_bytes >= MIN_TRUNCATED_BYTES && has_hex_field(receipt)
+    receipt["is_truncated"] == true
+        || response_bytes >= MIN_TRUNCATED_BYTES && has_hex_field(receipt)
 }
 
 /// Replaces `receipt` with the one that has a response of its own.

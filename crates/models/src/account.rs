@@ -163,19 +163,33 @@ pub struct AccountTotals {
     /// The `cursor` of the page that covers earlier transactions. Null on the last page.
     #[schema(required)]
     pub next_cursor: Option<String>,
-    /// The totals of this page, ordered by contract and action.
+    /// The totals of this page, ordered by contract, action and leading calls.
     pub totals: Vec<ActionTotal>,
 }
 
-/// The totals of the transactions that an account sent or sponsored, and whose last call is one action.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct ActionTotal {
+/// The contract and the action of a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct CallName {
     /// The contract.
     #[schema(value_type = schema::Name)]
     pub contract: Name,
     /// The action.
     #[schema(value_type = schema::Name)]
     pub action: Name,
+}
+
+/// The totals of the transactions that an account sent or sponsored, and that call the same actions.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ActionTotal {
+    /// The contract of the last call.
+    #[schema(value_type = schema::Name)]
+    pub contract: Name,
+    /// The action of the last call.
+    #[schema(value_type = schema::Name)]
+    pub action: Name,
+    /// The calls before the last, which share its bill. Absent for transactions with one call.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leading_calls: Vec<CallName>,
     /// The number that executed.
     pub executed_count: u64,
     /// The number that failed, and were charged.

@@ -155,6 +155,9 @@ pub struct Receipt {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub failed_call_index: Option<u8>,
+    /// Present if values are in hex because their response has reached its limit of decoded bytes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_truncated: bool,
 }
 
 /// A call that precedes the last one of its transaction, whose outcome it shares.

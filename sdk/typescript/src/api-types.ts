@@ -113,19 +113,19 @@ export interface components {
       name: components["schemas"]["Name"];
       /** @description The `cursor` of the page that covers earlier transactions. Null on the last page. */
       next_cursor: string | null;
-      /** @description The totals of this page, ordered by contract and action. */
+      /** @description The totals of this page, ordered by contract, action and leading calls. */
       totals: components["schemas"]["ActionTotal"][];
     };
-    /** @description The totals of the transactions that an account sent or sponsored, and whose last call is one action. */
+    /** @description The totals of the transactions that an account sent or sponsored, and that call the same actions. */
     ActionTotal: {
-      /** @description The action. */
+      /** @description The action of the last call. */
       action: components["schemas"]["Name"];
       /**
        * Format: uint64
        * @description The sum of the charges that the account paid, as their sender or as their sponsor.
        */
       charged_us: number;
-      /** @description The contract. */
+      /** @description The contract of the last call. */
       contract: components["schemas"]["Name"];
       /**
        * Format: uint64
@@ -142,6 +142,8 @@ export interface components {
        * @description The number that failed, and were charged.
        */
       failed_count: number;
+      /** @description The calls before the last, which share its bill. Absent for transactions with one call. */
+      leading_calls?: components["schemas"]["CallName"][];
       /**
        * Format: uint64
        * @description The number that were rejected, and not charged.
@@ -275,6 +277,13 @@ export interface components {
       sender: components["schemas"]["Name"];
       /** @description The transaction that drew. */
       transaction_id: components["schemas"]["Hash"];
+    };
+    /** @description The contract and the action of a call. */
+    CallName: {
+      /** @description The action. */
+      action: components["schemas"]["Name"];
+      /** @description The contract. */
+      contract: components["schemas"]["Name"];
     };
     /** @description The receipt of a call's first attempt. It has no bill, because the transaction that drew pays. */
     CallReceipt: components["schemas"]["CallSummary"] & {
@@ -1042,6 +1051,8 @@ export interface components {
       incarnation?: number;
       /** @description What the contract read from the producer, in order. */
       inputs: components["schemas"]["RecordedInput"][];
+      /** @description Present if values are in hex because their response has reached its limit of decoded bytes. */
+      is_truncated?: boolean;
       /** @description The calls that precede the last one. Absent if the transaction has one call. */
       leading_calls?: components["schemas"]["LeadingCall"][];
       /**

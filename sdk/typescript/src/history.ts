@@ -70,11 +70,13 @@ const SUMMED_FIELDS = [
   "sponsored_us",
 ] as const;
 
-/** Returns one total for each action, ordered by contract and action. */
+/** Returns one total for each sequence of calls, ordered by contract, action and leading calls. */
 export function mergeTotals(totals: ActionTotal[]): ActionTotal[] {
   const sums = new Map<string, ActionTotal>();
   for (const total of totals) {
-    const key = `${total.contract} ${total.action}`;
+    const key = [total, ...(total.leading_calls ?? [])]
+      .flatMap(({ contract, action }) => [contract, action])
+      .join(" ");
     const sum = { ...total };
     for (const field of SUMMED_FIELDS) sum[field] += sums.get(key)?.[field] ?? 0;
     sums.set(key, sum);

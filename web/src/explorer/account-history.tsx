@@ -1,4 +1,4 @@
-import type { ActionTotal, HistoryEntry, HistoryFilter } from "@meterchain/client";
+import { type ActionTotal, type HistoryEntry, type HistoryFilter, listCalls } from "@meterchain/client";
 import { useCallback, useMemo } from "preact/hooks";
 
 import { client } from "../common/client.js";
@@ -32,7 +32,13 @@ const HISTORY_COLUMNS: Column<HistoryEntry>[] = [
 ];
 
 const TOTAL_COLUMNS: Column<ActionTotal>[] = [
-  { title: "Action", renderCell: ({ contract, action }) => `${contract}.${action}` },
+  {
+    title: "Action",
+    renderCell: (total) =>
+      listCalls(total)
+        .map(({ contract, action }) => `${contract}.${action}`)
+        .join(" + "),
+  },
   { title: "Executed", isNumeric: true, renderCell: (total) => formatInteger(total.executed_count) },
   { title: "Failed", isNumeric: true, renderCell: (total) => formatInteger(total.failed_count) },
   { title: "Rejected", isNumeric: true, renderCell: (total) => formatInteger(total.rejected_count) },

@@ -65,6 +65,8 @@ pub struct ReceiptDecoder<'a> {
     last_abi: Option<((Name, u64), ReceiptAbi)>,
     /// The size of the arguments, return values and events so far.
     pub decoded_bytes: usize,
+    /// Whether the limit has left a value in hex. Each later one then is too.
+    is_truncated: bool,
 }
 
 impl<'a> ReceiptDecoder<'a> {
@@ -74,6 +76,7 @@ impl<'a> ReceiptDecoder<'a> {
             head,
             last_abi: None,
             decoded_bytes: 0,
+            is_truncated: false,
         }
     }
 
@@ -217,6 +220,7 @@ impl<'a> ReceiptDecoder<'a> {
                 }
             })),
             inputs: receipt.inputs.iter().map(describe_input).collect(),
+            is_truncated: self.is_truncated,
         }
     }
 
@@ -378,13 +382,12 @@ impl<'a> ReceiptDecoder<'a> {
         bytes: &[u8],
         write_json: impl FnOnce(&Abi, &str, &[u8], &mut Vec<u8>) -> Result<(), AbiError>,
     ) -> (Option<JsonText>, Option<String>) {
-        let decoded = abi
-            .filter(|_| self.decoded_bytes < MAX_DECODED_BYTES)
-            .and_then(|abi| {
-                let mut text = Vec::with_capacity(64);
-                write_json(abi, item.as_str(), bytes, &mut text).ok()?;
-                RawValue::from_string(String::from_utf8(text).ok()?).ok()
-            });
+        self.is_truncated = self.decoded_bytes >= MAX_DECODED_BYTES;
+        let decoded = abi.filter(|_| !self.is_truncated).and_then(|abi| {
+            let mut text = Vec::with_capacity(64);
+            write_json(abi, item.as_str(), bytes, &mut text).ok()?;
+            RawValue::from_string(String::from_utf8(text).ok()?).ok()
+        });
         self.decoded_bytes += decoded
             .as_ref()
             .map_or(2 * bytes.len(), |text| text.get().len());

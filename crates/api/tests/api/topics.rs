@@ -133,7 +133,7 @@ fn renamed_topic_leaves_every_range_complete() {
 }
 
 #[test]
-fn page_ends_before_its_values_would_become_hex() {
+fn page_ends_before_its_values_would_become_hex_and_a_block_marks_them() {
     run_test(async |mut server| {
         let item_type = json!({ "struct": { "name": "Item", "fields": [{ "name": "n".repeat(32), "type": "u8" }] } });
         let items_type = json!({ "array": { "element": item_type, "length": 4_000 } });
@@ -160,6 +160,21 @@ fn page_ends_before_its_values_would_become_hex() {
                 .map(|cursor| format!("&cursor={cursor}"));
         }
         assert_eq!((page_lengths.len(), page_lengths.iter().sum()), (2, 250));
+
+        finalize_payments(&mut server, 250);
+        let height = server.chain.head.header.height;
+        let block = server
+            .get_json(&format!("/v1/blocks/{height}?receipts=full"))
+            .await;
+        let receipts = block["transactions"].as_array().unwrap();
+        for receipt in receipts {
+            let is_hex = receipt["events"][0]["data_hex"].is_string();
+            assert_eq!(receipt["is_truncated"] == true, is_hex);
+        }
+        assert_eq!(
+            [0, 249].map(|index| receipts[index]["is_truncated"] == true),
+            [false, true]
+        );
     });
 }
 

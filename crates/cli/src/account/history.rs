@@ -145,7 +145,7 @@ async fn print_totals(
             .context("the totals are incomplete; add a node with earlier blocks to --url, or pass a later --from")?;
         page.height = *height.get_or_insert(page.height);
         for total in page.totals.drain(..) {
-            (totals.entry((total.contract, total.action)))
+            (totals.entry((total.contract, total.action, total.leading_calls.clone())))
                 .and_modify(|sum| sum.add_total(&total))
                 .or_insert(total);
         }
@@ -157,7 +157,7 @@ async fn print_totals(
     result.totals = totals.into_values().collect();
     let rows = result.totals.iter().map(|total| {
         [
-            format!("{}.{}", total.contract, total.action),
+            list_call_names(&serde_json::json!(total)).join("+"),
             total.executed_count.to_string(),
             total.failed_count.to_string(),
             total.rejected_count.to_string(),

@@ -273,16 +273,30 @@ fn retried_call_has_the_row_and_the_events_of_its_original_sender() {
 fn receipt_that_a_large_response_left_undecoded_is_downloaded_again() {
     let devnet = TestDevnet::start("--producers 1 --accounts 1");
     devnet.open_packs("p0", 1);
-    run_intercepted(&devnet, "export receipts --output rows.csv", |path| {
-        let mut response = devnet.get_json("p0", path);
-        if let Some(receipt) = response.pointer_mut("/transactions/0") {
-            receipt["return_value"] = "x".repeat(32 << 20).into();
-            (receipt["args"], receipt["args_hex"]) = (json!(null), json!("02"));
-        }
-        Reply::Json(response)
-    })
-    .expect_success();
-    assert_eq!(read_csv(&devnet, "rows.csv")[1][11], r#"{"count":2}"#);
+    // A node of release 0.5.0 has no marker.
+    let large_text = "x".repeat(32 << 20);
+    for (name, value) in [
+        ("is_truncated", json!(true)),
+        ("return_value", json!(large_text)),
+    ] {
+        run_intercepted(
+            &devnet,
+            &format!("export receipts --output {name}.csv"),
+            |path| {
+                let mut response = devnet.get_json("p0", path);
+                if let Some(receipt) = response.pointer_mut("/transactions/0") {
+                    receipt[name] = value.clone();
+                    (receipt["args"], receipt["args_hex"]) = (json!(null), json!("02"));
+                }
+                Reply::Json(response)
+            },
+        )
+        .expect_success();
+        assert_eq!(
+            read_csv(&devnet, &format!("{name}.csv"))[1][11],
+            r#"{"count":2}"#
+        );
+    }
 }
 
 #[test]

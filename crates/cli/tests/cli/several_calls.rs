@@ -59,6 +59,16 @@ fn commands_send_prepare_sign_replay_and_export_several_calls() {
         .expect_success()
         .stdout;
     assert_eq!(history.matches("arcade.transfer+arcade.roll").count(), 3);
+    run("contract call --sender player0 arcade roll").expect_success();
+    let totals = run("account history player0 --totals")
+        .expect_success()
+        .stdout;
+    let counts =
+        (totals.lines().skip(1)).map(|line| Vec::from_iter(line.split_whitespace().take(2)));
+    assert_eq!(
+        Vec::from_iter(counts),
+        [["arcade.roll", "1"], ["arcade.transfer+arcade.roll", "3"],]
+    );
     run("export receipts --action transfer --from 1h --output calls.csv").expect_success();
     let text = devnet.read_file("calls.csv");
     let rows = Vec::from_iter(text.lines().skip(1));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::response::Response;
 use meterchain_abi::MAX_TOPIC_BYTES;
 use meterchain_models::{
-    AccountHistory, AccountTotals, ActionTotal, HistoryEntry, TopicHistory, schema,
+    AccountHistory, AccountTotals, ActionTotal, CallName, HistoryEntry, TopicHistory, schema,
 };
 use meterchain_state::StateReader;
 use meterchain_storage::{HistoryCursor, HistoryFilter, HistoryPage, HistoryStore};
@@ -382,9 +382,22 @@ fn describe_totals(name: Name, page: HistoryPage, bounds: PageBounds) -> ApiResu
     for stored in &page.transactions {
         let (transaction, receipt) = (&stored.entry.transaction, &stored.entry.receipt);
         let (contract, action) = (transaction.contract, transaction.action);
-        let total = totals.entry((contract, action)).or_insert(ActionTotal {
+        let leading_calls =
+            Vec::from_iter(
+                transaction
+                    .options
+                    .leading_calls
+                    .iter()
+                    .map(|call| CallName {
+                        contract: call.contract,
+                        action: call.action,
+                    }),
+            );
+        let key = (contract, action, leading_calls.clone());
+        let total = totals.entry(key).or_insert(ActionTotal {
             contract,
             action,
+            leading_calls,
             executed_count: 0,
             failed_count: 0,
             rejected_count: 0,
