@@ -25,7 +25,7 @@ let client: Client;
 let playerCount = 0;
 
 beforeAll(async () => {
-  devnet = await Devnet.start("--producers 1 --accounts 80");
+  devnet = await Devnet.start("--producers 1 --accounts 90");
   client = new Client(devnet.urls, { retryTimeoutMs: 60_000 });
   return () => devnet.stop();
 });
@@ -204,6 +204,46 @@ describe.each(BROWSER_NAMES)("in %s", (browserName) => {
     await page.evaluate("isDiskFull = false");
     await expect.poll(() => readRecords(page, "meterchain-calls")).toEqual([]);
     expect(await runScript("return callRoll(createClient())")).toBe("executed");
+  });
+
+  test("a call in a second tab is not paid while the first tab's has not returned", async () => {
+    const { account, page, runScript } = await openPlayerPage();
+    const tab = await openTab(page.context(), page.url());
+    // The first tab gets its result only after the second has called.
+    await runScript(`const fetchSlowly = async (url, init) => {
+        const response = await fetch(url, init);
+        if (url.pathname === "/v1/transactions" && (await response.clone().text()).includes('"final"'))
+          await new Promise((resolve) => (window.releaseResult = resolve));
+        return response;
+      };
+      window.firstCall = callRoll(createClient({ fetch: fetchSlowly, responseTimeoutMs: 60000 }));`);
+    await expect.poll(() => page.evaluate("window.releaseResult !== undefined")).toBe(true);
+    const outcomes = await runScript("return [await callRoll(), await callRoll()]", tab);
+    expect(outcomes).toEqual(["transaction_pending", "transaction_pending"]);
+    expect(await runScript("releaseResult(); return firstCall")).toBe("executed");
+    expect((await client.getAccountHistory(account)).transactions).toHaveLength(1);
+  });
+
+  test("a discarded signature after a refusal does not free the call whose hidden copy has run", async () => {
+    const { account, page, runScript } = await openPlayerPage();
+    const script = `let hiddenCopy;
+      const error = { code: "account_banned", message: "", retryable: false, details: {} };
+      const refuseCopy = async (url, init) => {
+        if (url.pathname !== "/v1/transactions") return fetch(url, init);
+        hiddenCopy = () => fetch("/v1/transactions?wait=final", { ...init, signal: undefined });
+        return Response.json({ results: [{ status: "refused", error }] }, await fetch("/v1/chain"));
+      };
+      const caller = createClient({ fetch: refuseCopy });
+      const outcomes = [await callRoll(caller)];
+      const roll = (await caller.loadContract("arcade")).createAction("roll", {});
+      await caller.signAction(await caller.getDevnetSigner("${account}"), roll);
+      outcomes.push(await callRoll(caller));
+      await hiddenCopy();
+      return [...outcomes, await callRoll(caller)];`;
+    expect(await runScript(script)).toEqual(["account_banned", "transaction_pending", "transaction_pending"]);
+    await page.reload();
+    expect(await runScript("return callRoll()")).toBe("transaction_pending");
+    expect((await client.getAccountHistory(account)).transactions).toHaveLength(1);
   });
 
   test("a dialog after a call's start does not block another tab's call", async () => {

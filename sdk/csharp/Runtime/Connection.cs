@@ -72,6 +72,12 @@ namespace Meterchain
         private const int ResultTimeoutFactor = 5;
         private const int MaxTimeoutFactor = 32;
 
+        /// <summary>The node's limit for one connection.</summary>
+        private const int MaxSubscriptionCount = 64;
+
+        /// <summary>The node closes the connection after a larger message.</summary>
+        private const int MaxMessageBytes = 576 << 10;
+
         /// <summary>A node without a source of blocks is left once its last block is two slots old.</summary>
         private const int MaxDisconnectedAgeMs = 1_000;
 
@@ -104,6 +110,8 @@ namespace Meterchain
 
         /// <summary>Once it is set, every operation throws it.</summary>
         public MeterchainException? Error { get; private set; }
+
+        public bool CanSubscribe => _inboxes.Count < MaxSubscriptionCount;
 
         public async Task WaitUntilOpenAsync(CancellationToken cancellation)
         {
@@ -146,7 +154,11 @@ namespace Meterchain
         public Task<Json> RequestAsync(string path, string? body, CancellationToken cancellation)
         {
             long number = _nextNumber++;
-            SendJson(("type", "request"), ("request", number), ("path", path), ("body", body));
+            byte[] data = Binary.Utf8.GetBytes(Json.CreateObject(("type", "request"), ("request", number), ("path", path), ("body", body)).ToString());
+            if (data.Length > MaxMessageBytes)
+                throw new MeterchainException(
+                    "request_too_large", $"the request to {path} has {data.Length} bytes, expected at most {MaxMessageBytes}; a call with MaxCpuUs needs no simulation");
+            _output.Enqueue((data, WebSocketMessageType.Text));
             return WaitForAnswerAsync(number, cancellation);
         }
 

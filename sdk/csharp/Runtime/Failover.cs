@@ -45,6 +45,12 @@ namespace Meterchain
 
         public async Task<Connection> ConnectAsync(CancellationToken cancellation) => _connection = await _transport.ConnectAsync(Node, cancellation);
 
+        /// <summary>Makes new operations open another connection. This one stays open while it is in use.</summary>
+        public void ReplaceConnection()
+        {
+            if (Node.Connection == _connection) Node.Connection = null;
+        }
+
         public void ResetBackoff()
         {
             _permanentErrorCounts.Clear();
@@ -61,8 +67,7 @@ namespace Meterchain
             if (IsPermanent(error)) _permanentErrorCounts[Node] = CountPermanentErrors(Node) + (error is ApiException ? 1 : AttemptsPerUrl);
             if (nodes.All(node => CountPermanentErrors(node) >= AttemptsPerUrl)) throw Error;
             bool mayHaveOtherNode = IsPermanent(error) && CountPermanentErrors(Node) < AttemptsPerUrl;
-            // The connection stays open while other operations use it.
-            if (mayHaveOtherNode && Node.Connection == _connection) Node.Connection = null;
+            if (mayHaveOtherNode) ReplaceConnection();
             Node nextNode = nodes[(nodes.IndexOf(Node) + 1) % nodes.Count];
             if (_transport.CurrentNode == Node) _transport.CurrentNode = nextNode;
             Node = nextNode;

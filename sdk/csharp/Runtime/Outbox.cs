@@ -54,6 +54,12 @@ namespace Meterchain
             {
                 UseDirectory(directory => SaveFile(GetPath(directory, chainId, transaction), transaction.Data));
             }
+            catch (MeterchainException cause) when (_directory is not null && File.Exists(GetPath(_directory, chainId, transaction)))
+            {
+                // The next process would send it.
+                MarkPending(chainId, transaction);
+                throw new UnknownOutcomeException(transaction, cause);
+            }
             catch (MeterchainException cause) when (transaction.CopyCount.Value > 0)
             {
                 throw new UnknownOutcomeException(transaction, cause);

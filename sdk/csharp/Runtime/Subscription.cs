@@ -80,7 +80,13 @@ namespace Meterchain
             {
                 try
                 {
-                    Inbox inbox = _inbox ??= (await _failover.ConnectAsync(cancellation)).Subscribe(CreateRequest());
+                    while (_inbox is null)
+                    {
+                        Connection connection = await _failover.ConnectAsync(cancellation);
+                        if (connection.CanSubscribe) _inbox = connection.Subscribe(CreateRequest());
+                        else _failover.ReplaceConnection();
+                    }
+                    Inbox inbox = _inbox;
                     if (_closing.IsCancellationRequested) break;
                     Json message = await inbox.ReceiveMessageAsync(cancellation);
                     if (message.IsNull)

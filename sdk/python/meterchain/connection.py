@@ -25,6 +25,9 @@ _IDLE_TIMEOUT_FACTOR = 15
 # A working node can lose a transaction, which is resent after this many response timeouts.
 _RESULT_TIMEOUT_FACTOR = 5
 _MAX_TIMEOUT_FACTOR = 32
+# The node's limits for one connection. It closes that after a larger message.
+_MAX_SUBSCRIPTION_COUNT = 64
+_MAX_MESSAGE_BYTES = 576 << 10
 # A node without a source of blocks is left once its last block is two slots old.
 _MAX_DISCONNECTED_AGE_MS = 1_000
 
@@ -131,7 +134,13 @@ class Connection:
     async def request(self, path: str, body: str | None) -> Message:
         number = next(self._numbers)
         message = {"type": "request", "request": number, "path": path, "body": body}
-        return await self._exchange(number, json.dumps(message))
+        if len(text := json.dumps(message)) > _MAX_MESSAGE_BYTES:
+            raise MeterchainError(
+                "request_too_large",
+                f"the request to {path} has {len(text)} bytes, expected at most "
+                f"{_MAX_MESSAGE_BYTES}; a call with max_cpu_us needs no simulation",
+            )
+        return await self._exchange(number, text)
 
     async def submit(self, transaction: SignedTransaction) -> Message:
         try:
@@ -140,6 +149,9 @@ class Connection:
         except TimeoutError:
             message = f"{self.node.name} has not decided transaction {transaction.id} in time"
             raise MeterchainError("unreachable", message) from None
+
+    def can_subscribe(self) -> bool:
+        return len(self._subscriptions) < _MAX_SUBSCRIPTION_COUNT
 
     def subscribe(self, request: Message) -> Subscription:
         self._check_open()

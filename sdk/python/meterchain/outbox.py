@@ -4,7 +4,7 @@ import os
 from contextlib import suppress
 
 from .errors import MeterchainError, PendingTransactionError, UnknownOutcomeError
-from .outbox_file import OutboxFile
+from .outbox_file import OutboxFile, may_be_written
 from .receipt import Receipt
 from .submission import submit_until_decided
 from .transaction import SignedTransaction
@@ -48,7 +48,10 @@ class Outbox:
                 transaction.data,
             )
         except MeterchainError as cause:
-            if transaction.copy_count.value > 0:
+            if may_be_written(cause):
+                # The next process can find it, and would send it.
+                self._mark_pending(chain_id, transaction)
+            if may_be_written(cause) or transaction.copy_count.value > 0:
                 raise UnknownOutcomeError(transaction) from cause
             raise
         try:

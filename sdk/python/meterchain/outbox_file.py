@@ -129,6 +129,11 @@ class OutboxFile:
         self._database = None
 
 
+def may_be_written(error: MeterchainError) -> bool:
+    """Returns whether SQLite may recover the write that has failed, as after a failed sync."""
+    return str(getattr(error.__cause__, "sqlite_errorname", "")).startswith("SQLITE_IOERR")
+
+
 _files = weakref.WeakSet[OutboxFile]()
 _forking_files: list[OutboxFile] = []
 _fork_mutex = threading.Lock()

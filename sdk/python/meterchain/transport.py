@@ -140,6 +140,9 @@ class Transport:
             subscription = None
             try:
                 connection = await failover.connect_node()
+                if not connection.can_subscribe():
+                    failover.replace_connection()
+                    continue
                 subscription = connection.subscribe(create_request())
                 while (message := await subscription.receive_message())["type"] != "overflowed":
                     if message["type"] == "unsubscribed" and "error" in message:
@@ -224,6 +227,11 @@ class Failover:
         self._connection = await self._transport.connect(self.node)
         return self._connection
 
+    def replace_connection(self) -> None:
+        """Makes new operations open another connection. This one stays open while it is in use."""
+        if self.node.connection is self._connection:
+            self.node.connection = None
+
     def reset_backoff(self) -> None:
         self._permanent_error_counts = Counter[Node]()
         self._requested_delays: list[float | None] = []
@@ -243,9 +251,8 @@ class Failover:
         may_have_other_node = (
             error.code in _PERMANENT_CODES and counts[self.node] < _ATTEMPTS_PER_URL
         )
-        if may_have_other_node and self.node.connection is self._connection:
-            # The connection stays open while other operations use it.
-            self.node.connection = None
+        if may_have_other_node:
+            self.replace_connection()
         next_node = nodes[(nodes.index(self.node) + 1) % len(nodes)]
         if self._transport.current_node is self.node:
             self._transport.current_node = next_node

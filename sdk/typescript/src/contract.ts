@@ -27,7 +27,7 @@ import { type StateRootSource, verifyRowProof } from "./proof.js";
 import { checkRange } from "./ranges.js";
 import { type IdentifiedRow, type RowUpdate, type RowView, watchRows } from "./row-watch.js";
 import { createBranchError, type SubscriptionOptions } from "./subscription.js";
-import { listTickets, type SettlementOptions } from "./tickets.js";
+import { listTickets, type SettlementOptions, type Ticket } from "./tickets.js";
 import { formatTopic, type TopicValue } from "./topics.js";
 import { type ReadHeight, type Transport, UNORDERED } from "./transport.js";
 
@@ -146,10 +146,12 @@ export class Contract<A extends Abi = Abi> {
     action: Name,
     options?: SettlementOptions,
   ): Promise<{ value: ActionResult<A, Name>; receipt: Receipt; failedCalls: FailedCall[] }> {
-    const index = listTickets(commit).findIndex(
-      (ticket) => ticket.contract === this.name && ticket.action === action,
+    const isSelected = ({ contract, action: name }: Ticket) => contract === this.name && name === action;
+    const events = commit.events.filter((event) => listTickets({ events: [event] }).some(isSelected));
+    const [receipt] = await this.#client.waitForSettlements(
+      { id: commit.id, events: events.slice(0, 1) },
+      options,
     );
-    const receipt = index < 0 ? undefined : (await this.#client.waitForSettlements(commit, options))[index];
     if (!receipt) throw new AbiError(`transaction ${commit.id} has no ticket for ${this.name}.${action}`);
     if (receipt.outcome !== "executed") throw new ExecutionError(receipt, true);
     return { value: this.getReturnValue(receipt, action), receipt, failedCalls: receipt.failed_calls ?? [] };

@@ -4,7 +4,7 @@ import { p256 } from "@noble/curves/nist.js";
 import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { base64urlnopad } from "@scure/base";
+import { base64urlnopad, hex } from "@scure/base";
 
 import { parseValue } from "./abi/parse.js";
 import type { Client } from "./client.js";
@@ -18,6 +18,10 @@ const SALT_BYTES = 16;
 const CHALLENGE_BYTES = 32;
 /** Each x coordinate of a signature's nonce has two points. */
 const RECOVERY_IDS = [0, 1];
+/** The order of section 5.8.1.1 of Web Authentication, which the chain requires. */
+const CLIENT_DATA_PREFIX = /^\{"type":"webauthn\.create","challenge":"[\w-]*","origin":"/;
+/** The coordinates of a COSE key in canonical CBOR, in hex. */
+const COSE_COORDINATES = /215820([0-9a-f]{64})225820([0-9a-f]{64})/;
 
 export interface PasskeyOptions {
   /** The domain whose pages can use the passkey. The default is the page's own host. */
@@ -30,14 +34,18 @@ export interface PasskeyRecord extends PasskeyOptions {
   publicKey: string;
   /** Base64url. */
   credentialId: string;
+  /** Whether the browser has reported that it was created on this device, not on a phone or a security key. */
+  isLocal?: boolean | undefined;
 }
 
 export class Passkey implements SigningKey {
   readonly publicKey: string;
   readonly credentialId: string;
   readonly rpId: string | undefined;
+  readonly isLocal: boolean | undefined;
 
-  constructor({ publicKey, credentialId, rpId }: PasskeyRecord) {
+  constructor({ publicKey, credentialId, rpId, isLocal }: PasskeyRecord) {
+    this.isLocal = isLocal;
     this.publicKey = publicKey;
     this.credentialId = credentialId;
     this.rpId = rpId;
@@ -74,12 +82,15 @@ export class Passkey implements SigningKey {
         },
       }),
     );
-    // A SubjectPublicKeyInfo ends with the point.
-    const keyInfo = (credential.response as AuthenticatorAttestationResponse).getPublicKey();
-    if (!keyInfo)
-      throw new MeterchainError("passkey_failed", "the browser did not return the passkey's public key");
-    const point = p256.Point.fromBytes(new Uint8Array(keyInfo).subarray(-UNCOMPRESSED_POINT_BYTES));
-    return new Passkey({ publicKey: point.toHex(true), credentialId: credential.id, rpId });
+    const response = credential.response as AuthenticatorAttestationResponse;
+    // Its assertions would have the same order, so the account would get a key that cannot sign.
+    if (!CLIENT_DATA_PREFIX.test(new TextDecoder().decode(response.clientDataJSON)))
+      throw new MeterchainError(
+        "passkey_failed",
+        "the passkey's provider orders the members of clientDataJSON in a way that the chain refuses",
+      );
+    const [publicKey, isLocal] = [readPublicKey(response), credential.authenticatorAttachment === "platform"];
+    return new Passkey({ publicKey, credentialId: credential.id, rpId, isLocal });
   }
 
   /**
@@ -109,6 +120,21 @@ export class Passkey implements SigningKey {
 
   async signMessage(message: Uint8Array): Promise<Assertion> {
     return (await requestAssertion(message, this.rpId, [this])).assertion;
+  }
+}
+
+/** Returns the compressed point in hex. Several password managers have no working `getPublicKey`. */
+function readPublicKey(response: AuthenticatorAttestationResponse): string {
+  try {
+    // A SubjectPublicKeyInfo ends with the point.
+    const keyInfo = new Uint8Array(response.getPublicKey() ?? new ArrayBuffer(0));
+    return p256.Point.fromBytes(keyInfo.subarray(-UNCOMPRESSED_POINT_BYTES)).toHex(true);
+  } catch (cause) {
+    const [, x, y] = COSE_COORDINATES.exec(hex.encode(new Uint8Array(response.attestationObject))) ?? [];
+    if (x && y) return p256.Point.fromHex(`04${x}${y}`).toHex(true);
+    throw new MeterchainError("passkey_failed", "the browser did not return the passkey's public key", {
+      cause,
+    });
   }
 }
 

@@ -72,6 +72,7 @@ async function* streamUpdates(
   { query, readSnapshot }: RowSource<unknown>,
   signal: AbortSignal | undefined,
 ): AsyncGenerator<RowUpdate | ApiError> {
+  const backlog = { timeoutCount: 0 };
   let position: Position | undefined;
   /** Set after a node has refused the subscription but kept its socket, so that one read replaces it. */
   let refusingSocket: NodeSocket | undefined;
@@ -92,7 +93,7 @@ async function* streamUpdates(
       }
       const request = { ...query, after_height: position?.height, incarnation: position?.incarnation };
       socket.requireHeight(transport.getMinimumHeight());
-      for await (const item of socket.subscribeRows(request, signal)) {
+      for await (const item of socket.subscribeRows(request, backlog, signal)) {
         if ("next_height" in item) {
           if (position) position = { ...position, height: Math.max(position.height, item.next_height - 1) };
           continue;

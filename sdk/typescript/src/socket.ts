@@ -15,6 +15,9 @@ const MAX_BLOCK_AGE_RATIO = 0.9;
 const MAX_CONNECTED_BLOCK_AGE_RATIO = 1.4;
 /** For a connection that expects no message. Tens of thousands of them probe one node. */
 const IDLE_PROBE_DELAY_MS = 15_000;
+/** A `WebSocket` shows no part of a message. So a probe waits this many times longer after each {@link Backlog} timeout. */
+const BACKLOG_TIMEOUT_FACTOR = 4;
+const MAX_BACKLOG_TIMEOUT_COUNT = 6;
 /** A `WebSocket` cannot stop reading, so a subscription with this many unread blocks is ended and resumed later. */
 const MAX_QUEUED_BLOCK_COUNT = 256;
 
@@ -65,7 +68,17 @@ export type SubscriptionItem = BlockSummary | Progress;
 /** An error is the reason of a pause. */
 type RowItem = RowUpdate | Progress | ApiError;
 
+/** What one feed keeps across its connections. */
+export interface Backlog {
+  /** The consecutive connections whose probe has timed out before the feed advanced, perhaps behind its own large message. */
+  timeoutCount: number;
+}
+
 interface Subscription {
+  backlog: Backlog;
+  /** The first position that the node has reported. */
+  startHeight?: number;
+  hasAdvanced: boolean;
   items: (SubscriptionItem | RowItem)[];
   expectsEveryBlock: boolean;
   hasEnded: boolean;
@@ -201,23 +214,34 @@ export class NodeSocket {
   }
 
   /** Yields the items of one subscription. It ends after `to_height`, and if the consumer falls far behind. */
-  subscribe(request: QueryParameters, signal: AbortSignal | undefined): AsyncGenerator<SubscriptionItem> {
-    return this.#readSubscription({ ...request, type: "subscribe" }, !request.skip_empty, signal);
+  subscribe(
+    request: QueryParameters,
+    backlog: Backlog,
+    signal: AbortSignal | undefined,
+  ): AsyncGenerator<SubscriptionItem> {
+    return this.#readSubscription({ ...request, type: "subscribe" }, !request.skip_empty, backlog, signal);
   }
 
   /** Like {@link subscribe}, for rows. */
-  subscribeRows(request: object, signal: AbortSignal | undefined): AsyncGenerator<RowItem> {
-    return this.#readSubscription({ ...request, type: "subscribe_rows" }, false, signal);
+  subscribeRows(request: object, backlog: Backlog, signal: AbortSignal | undefined): AsyncGenerator<RowItem> {
+    return this.#readSubscription({ ...request, type: "subscribe_rows" }, false, backlog, signal);
   }
 
   async *#readSubscription<Item>(
     request: object,
     expectsEveryBlock: boolean,
+    backlog: Backlog,
     signal: AbortSignal | undefined,
   ): AsyncGenerator<Item> {
     this.#checkOpen();
     const number = ++this.#subscriptionCount;
-    const subscription: Subscription = { items: [], expectsEveryBlock, hasEnded: false };
+    const subscription: Subscription = {
+      items: [],
+      expectsEveryBlock,
+      backlog,
+      hasAdvanced: false,
+      hasEnded: false,
+    };
     const handleAbort = () => this.#endSubscription(number, { notifiesNode: true });
     this.#subscriptions.set(number, subscription);
     signal?.addEventListener("abort", handleAbort);
@@ -243,8 +267,14 @@ export class NodeSocket {
     if (this.#isProbing || this.isClosed) return;
     this.#isProbing = true;
     this.#sendJson({ type: "get_status" });
-    const timeoutMs = this.#getTimeoutMs(PROBE_TIMEOUT_RATIO) + (this.#handshakeMs ?? 0);
-    this.#setTimer(timeoutMs, () => this.#fail(`no answer for ${Math.round(timeoutMs)} ms`));
+    const subscriptions = [...this.#subscriptions.values()];
+    const timeoutCount = Math.max(0, ...subscriptions.map(({ backlog }) => backlog.timeoutCount));
+    const factor = BACKLOG_TIMEOUT_FACTOR ** Math.min(timeoutCount, MAX_BACKLOG_TIMEOUT_COUNT);
+    const timeoutMs = this.#getTimeoutMs(PROBE_TIMEOUT_RATIO) * factor + (this.#handshakeMs ?? 0);
+    this.#setTimer(timeoutMs, () => {
+      for (const { backlog, hasAdvanced } of subscriptions) if (!hasAdvanced) backlog.timeoutCount++;
+      this.#fail(`no answer for ${Math.round(timeoutMs)} ms`);
+    });
   }
 
   /** `error` is that of the node, if it has failed. */
@@ -347,6 +377,8 @@ export class NodeSocket {
   #queueItem(number: number, item: SubscriptionItem | RowItem): void {
     const subscription = this.#subscriptions.get(number);
     if (!subscription) return;
+    if (!("next_height" in item) || item.next_height > (subscription.startHeight ??= item.next_height))
+      [subscription.hasAdvanced, subscription.backlog.timeoutCount] = [true, 0];
     if (subscription.items.push(item) >= MAX_QUEUED_BLOCK_COUNT)
       this.#endSubscription(number, { notifiesNode: true });
     subscription.wakeReader?.();

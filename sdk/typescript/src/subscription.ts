@@ -81,6 +81,7 @@ export async function* streamBlocks<B extends BlockSummary>(
 ): AsyncGenerator<B> {
   const skipsEmpty = query.topic !== undefined;
   const exhaustedNodes = new ExhaustedNodes();
+  const backlog = { timeoutCount: 0 };
   let nextHeight = fromHeight;
   /** `HEIGHT-SLOT-ID` of the latest block that is known to be on the subscription's branch. */
   let after = origin?.block && formatReference(origin.block);
@@ -128,7 +129,7 @@ export async function* streamBlocks<B extends BlockSummary>(
     if (!socket) signal?.addEventListener("abort", closeStream);
     try {
       const items = socket
-        ? socket.subscribe({ ...request, skip_empty: skipsEmpty }, signal)
+        ? socket.subscribe({ ...request, skip_empty: skipsEmpty }, backlog, signal)
         : readEventStream(
             node,
             transport.streamText(

@@ -298,7 +298,9 @@ test.each(["set_keys", "add_key"])(
     const changeKeys = () => getOutcome(createClient([node], { storage }).sendAction(PLAYER, action));
     expect(await changeKeys()).toMatchObject({ code: "unknown_outcome" });
     Object.assign(node, { result: EXECUTED, fields: { name: "alice", revocation_count: 1 } });
-    expect(await changeKeys()).toMatchObject({ code: "transaction_pending" });
+    const error = (await changeKeys()) as PendingTransactionError;
+    expect(error).toMatchObject({ code: "transaction_pending" });
+    await getOutcome(createClient([node], { storage }).submitTransaction(error.transaction));
     expect([new Set(node.submissions).size, storage]).toEqual([1, {}]);
   },
 );

@@ -1,6 +1,13 @@
 /** Refusals from protocol version 5 on, which are reported at once because a retry reuses the idempotency key. */
 
-import { type ClientOptions, createAddKeyAction, decodeTransaction, SecretKey } from "@meterchain/client";
+import {
+  type ClientOptions,
+  type Contract,
+  type PendingTransactionError,
+  createAddKeyAction,
+  decodeTransaction,
+  SecretKey,
+} from "@meterchain/client";
 import { afterEach, beforeEach, expect, onTestFinished, test, vi } from "vitest";
 
 import {
@@ -202,6 +209,60 @@ test("of two concurrent calls, only one is the retry", async () => {
   await getOutcome(Promise.all([sendAction(), sendAction()]));
   expect([node.submissions.length, countIdentities(node)]).toEqual([3, 2]);
 });
+
+test("a new call does not take the key of a refused transaction that is being submitted again", async () => {
+  const { node } = createNode();
+  const { client, heal } = await connectPlayer([node]);
+  const transaction = await client.signAction(PLAYER, heal);
+  expect(await getOutcome(client.submitTransaction(transaction))).toMatchObject(REFUSAL);
+  node.result = { status: "pending" };
+  const calls = Promise.all([client.submitTransaction(transaction), client.sendAction(PLAYER, heal)]);
+  await vi.advanceTimersByTimeAsync(500);
+  node.result = EXECUTED;
+  expect([await getOutcome(calls), countIdentities(node)]).toEqual([[EXECUTED.receipt, EXECUTED.receipt], 2]);
+});
+
+test("a call that waits behind others does not take the receipt of their retry", async () => {
+  const { node } = createNode();
+  const fetch = async (url: URL, init: RequestInit) => {
+    await new Promise((resolve) => setTimeout(resolve, 40));
+    return node.createResponse(url, init);
+  };
+  const client = createClient([node], { fetch });
+  const game = (await getOutcome(client.loadContract("game"))) as Contract;
+  const sendAction = () => client.sendAction(PLAYER, game.createAction("play", { move: "heal" }));
+  await getOutcome(Promise.allSettled([sendAction(), sendAction()]));
+  let readCount = 0;
+  node.overrideBody = ({ pathname }) => {
+    if (!pathname.startsWith("/v1/transactions/")) return undefined;
+    if (readCount++ === 0) node.results.set(pathname.split("/")[3], { status: "expired" });
+    return (
+      node.results.get(pathname.split("/")[3]) ??
+      (node.submissions.length > 2 ? EXECUTED : { status: "unknown" })
+    );
+  };
+  node.result = EXECUTED;
+  const receipts = await getOutcome(Promise.all(Array.from({ length: 20 }, sendAction)));
+  expect([receipts, countIdentities(node)]).toEqual([Array(20).fill(EXECUTED.receipt), 21]);
+});
+
+test.each([REFUSED, { status: "pending" }])(
+  "a call that has run after the answer %j stops identical ones until its outcome is collected",
+  async (result) => {
+    const [node, storage] = [new ScriptedNode({ protocolVersion: 5, result }), {}];
+    await getOutcome((await connectTab(node, { storage })).sendAction());
+    node.result = EXECUTED;
+    const tab = await connectTab(node, { storage });
+    let error;
+    for (const caller of [await connectTab(node, { storage }), tab, tab]) {
+      error = (await getOutcome(caller.sendAction())) as PendingTransactionError;
+      expect(error).toMatchObject({ code: "transaction_pending" });
+    }
+    if (error)
+      expect(await getOutcome(tab.client.submitTransaction(error.transaction))).toEqual(EXECUTED.receipt);
+    expect([countIdentities(node), storage]).toEqual([1, {}]);
+  },
+);
 
 test.each([{ status: "pending" }, createError("overloaded", true)])(
   "a refusal is not reported after the answer %j",

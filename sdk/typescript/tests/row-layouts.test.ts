@@ -7,9 +7,10 @@ import { WebSocket } from "ws";
 import { Devnet } from "./devnet.js";
 import { deploySource } from "./echo-contract.js";
 
+/** A node sends the fields in alphabetical order, so the appended one comes first. */
 const FIELDS = [
   { name: "gold", type: "u8" },
-  { name: "level", type: "u16" },
+  { name: "armor", type: "u16" },
 ] as const;
 
 let devnet: Devnet;
@@ -30,7 +31,7 @@ async function deployGame(fieldCount: 1 | 2): Promise<Abi> {
     events: [],
     errors: [],
   };
-  const defaults = fieldCount === 1 ? [] : [{ table: "heroes", field: "level", value_hex: "0300" }];
+  const defaults = fieldCount === 1 ? [] : [{ table: "heroes", field: "armor", value_hex: "0300" }];
   const source = `(module
     (import "meterchain" "set_row" (func $set_row (param i32 i32 i32 i32)))
     (memory 1)
@@ -50,7 +51,7 @@ test("each client reads the rows of both versions with the fields that it knows"
   await deployGame(2);
   const getStateRoot = async (height: number) => (await client.getBlockSummary(height)).state_root;
   const firstRows = [{ gold: 7 }, { gold: 7 }];
-  const secondRows = [3, 9].map((level) => ({ gold: 7, level }));
+  const secondRows = [3, 9].map((armor) => ({ gold: 7, armor }));
   for (const [game, expected] of [
     [openGame, firstRows],
     [await client.loadContract("game", firstAbi), firstRows],

@@ -1,6 +1,11 @@
 /** Answers that are hard to time with real nodes: lagging, stale and pruned nodes, upgrades, reloads and tabs. */
 
-import { decodeTransaction, type SignedTransaction } from "@meterchain/client";
+import {
+  decodeTransaction,
+  type PendingTransactionError,
+  type Receipt,
+  type SignedTransaction,
+} from "@meterchain/client";
 import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 
 import {
@@ -223,7 +228,9 @@ describe("a stored transaction", () => {
     const { client, heal } = await connectPlayer([node], { storage });
     expect(await getOutcome(client.sendAction(PLAYER, heal))).toMatchObject({ code: "transaction_pending" });
     node.result = EXECUTED;
-    expect(await getOutcome(client.sendAction(PLAYER, heal))).toMatchObject({ code: "transaction_pending" });
+    const error = (await getOutcome(client.sendAction(PLAYER, heal))) as PendingTransactionError;
+    expect(error).toMatchObject({ code: "transaction_pending" });
+    expect(await getOutcome(client.submitTransaction(error.transaction))).toEqual(EXECUTED.receipt);
     expect(new Set(node.submissions).size).toBe(1);
     expect(await getOutcome(client.sendAction(PLAYER, heal))).toEqual(EXECUTED.receipt);
     expect(storage).toEqual({});
@@ -287,4 +294,18 @@ describe("a stored transaction", () => {
     await vi.advanceTimersByTimeAsync(30_000);
     expect([tab.outcomes, node.submissions, Object.keys(storage).length]).toEqual([[], [], 1]);
   });
+});
+
+test("the wait for a settlement ignores the ticket of another contract", async () => {
+  const node = new ScriptedNode({ protocolVersion: 5, result: { status: "unknown" } });
+  const { game } = await connectPlayer([node]);
+  const events = ["paused", "game"].map((contract, index) => {
+    const data = { id: `0${index}`.repeat(32), contract, action: "play" };
+    return { contract: "system", name: "ticket", data };
+  });
+  const receipt = { ...EXECUTED.receipt, contract: "game", action: "play" };
+  node.results.set("01".repeat(32), { status: "final", receipt });
+  node.results.set("00".repeat(32), createError("overloaded", true));
+  const commit = { id: "02".repeat(32), events } as Receipt;
+  expect(await getOutcome(game.waitForSettlement(commit, "play"))).toMatchObject({ receipt });
 });

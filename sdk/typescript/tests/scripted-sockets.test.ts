@@ -98,6 +98,8 @@ class ScriptedNode {
   incarnation = 0;
   /** By how many blocks its receipts and its status are late. */
   lagBlockCount = 0;
+  /** How long the link takes for the block at each height, which delays all later messages. */
+  readonly transferTimesMs = new Map<number, number>();
   readonly urls: string[] = [];
   readonly sockets = new Set<ScriptedSocket>();
 
@@ -134,6 +136,7 @@ class ScriptedSocket extends EventTarget {
   readonly receivedTypes: string[] = [];
   #results: ReturnType<ScriptedNetwork["includeTransaction"]>[] = [];
   readonly #subscriptions = new Map<number, Subscription>();
+  #idleTime = 0;
 
   constructor(
     readonly node: ScriptedNode,
@@ -180,8 +183,12 @@ class ScriptedSocket extends EventTarget {
     this.isTerminated = true;
   }
 
-  sendToClient(message: object): void {
-    setTimeout(() => this.dispatchEvent(new MessageEvent("message", { data: JSON.stringify(message) })));
+  sendToClient(message: object, transferMs = 0): void {
+    this.#idleTime = Math.max(this.#idleTime, performance.now()) + transferMs;
+    setTimeout(
+      () => this.dispatchEvent(new MessageEvent("message", { data: JSON.stringify(message) })),
+      this.#idleTime - performance.now(),
+    );
   }
 
   sendFinalMessages(): void {
@@ -196,7 +203,10 @@ class ScriptedSocket extends EventTarget {
           transactions: position.from_height % 3 === 0 ? [{}] : [],
         };
         if (!position.skip_empty || block.transactions.length > 0)
-          this.sendToClient({ type: "block", subscription, block });
+          this.sendToClient(
+            { type: "block", subscription, block },
+            this.node.transferTimesMs.get(block.height),
+          );
       }
     }
   }
@@ -478,4 +488,16 @@ test("after a recovery, a feed fails, and a move is sent without the abandoned h
   expect((await measureOperation(blocks.next())).outcome).toMatchObject({ code: "branch_abandoned" });
   await playMove(network, client);
   expect([...network.getNode(1).sockets]).toMatchObject([{ minimumHeight: 0 }]);
+});
+
+test("a message that takes longer than a probe's timeout arrives, although moves keep succeeding", async () => {
+  const network = new ScriptedNetwork(1);
+  const client = network.createClient();
+  network.getNode(0).transferTimesMs.set(12, 5_000);
+  const heights = collectHeights(client.subscribeBlocks({ topic: "ann", fromHeight: 11 }));
+  for (let count = 0; count < 20 && heights.length === 0; count++) {
+    await playMove(network, client);
+    await vi.advanceTimersByTimeAsync(1_000);
+  }
+  expect(heights[0]).toBe(12);
 });

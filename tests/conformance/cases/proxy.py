@@ -65,6 +65,8 @@ class Proxy:
         # This many further sockets, streams or submissions reach a node without old blocks.
         self.pruned_connection_count = 0
         self.request_count = 0
+        # The first block on each socket is padded, and arrives in parts over this many seconds.
+        self.block_transfer_time = 0.0
         self.authorizations: set[str | None] = set()
         self._session = session
         self.is_frozen = False
@@ -213,7 +215,23 @@ class Proxy:
                     message["headers"], message["body"] = self.edit_answer(
                         path, headers, message["body"]
                     )
-                await client.send_json(message)
+                if (
+                    message["type"] == "block"
+                    and feed_message_count == 1
+                    and self.block_transfer_time
+                ):
+                    await send_slowly(frame.data.encode())
+                else:
+                    await client.send_json(message)
+
+        async def send_slowly(text: bytes) -> None:
+            assert request.transport
+            part_count, part_bytes = 40, 16 << 10
+            length = part_count * part_bytes
+            request.transport.write(b"\x81\x7f" + length.to_bytes(8))
+            for start in range(0, length, part_bytes):
+                request.transport.write(text.ljust(length)[start : start + part_bytes])
+                await asyncio.sleep(self.block_transfer_time / part_count)
 
         async with self._session.ws_connect(self.node_url + request.raw_path) as node:
             await client.prepare(request)

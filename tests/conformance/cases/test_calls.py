@@ -118,3 +118,11 @@ async def test_password_of_a_url_is_sent_decoded(case: Case) -> None:
     client = await case.start_client(urls=[proxy.url.replace("//", "//ann:p%40ss%3A%C3%A9@")])
     await client.run("send", **case.create_request())
     assert proxy.authorizations == {"Basic " + base64.b64encode("ann:p@ss:é".encode()).decode()}
+
+
+@NATIVE_CLIENTS
+async def test_simulation_above_the_limit_of_a_message_is_refused_at_once(case: Case) -> None:
+    client = await case.start_client(retry_timeout=5)
+    call = {"contract": "probe", "action": "set_note", "args": {"text": "\x01" * 100_000}}
+    error = await client.expect_error("send", **case.create_request(call))
+    assert error.code == "request_too_large"

@@ -88,6 +88,32 @@ async def test_feed_ends_if_every_node_behind_a_proxy_has_pruned_its_block(case:
     assert (await client.expect_error("read_feed")).code == "history_unavailable"
 
 
+async def test_client_has_more_feeds_than_one_socket(case: Case) -> None:
+    proxy = await case.start_proxy()
+    client = await case.start_client(proxy)
+    from_height, readers = await case.chain.get_height(), []
+    for index in range(66):
+        await client.run("subscribe_events", board=case.board, from_height=from_height)
+        readers.append(asyncio.create_task(client.run("read_feed")))
+        await wait_until(lambda: proxy.subscription_count > index)  # noqa: B023
+    receipts = await set_scores(case, (1, 1))
+    assert list_events(await asyncio.gather(*readers)) == 66 * list_expected_events(receipts)
+
+
+@NATIVE_CLIENTS
+async def test_feed_outlasts_a_slow_link(case: Case) -> None:
+    """A read waits behind the block, so the client would probe a node that seemed silent."""
+    [receipt], proxy = await set_scores(case, (1, 1)), await case.start_proxy()
+    proxy.block_transfer_time = 8
+    client = await case.start_client(proxy, response_timeout=2)
+    await client.run("subscribe_events", board=case.board, from_height=receipt["height"])
+    block = asyncio.create_task(client.run("read_feed"))
+    while not block.done() and proxy.subscription_count < 2:
+        await client.run("get_balance", account=case.player)
+    assert proxy.subscription_count == 1
+    assert list_events([await block]) == list_expected_events([receipt])
+
+
 async def test_new_client_resumes_after_a_saved_cursor(case: Case) -> None:
     receipts = await set_scores(case, (1, 1), (2, 2), (3, 3))
     client = await case.start_client()

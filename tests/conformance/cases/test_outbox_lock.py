@@ -61,6 +61,17 @@ SCENARIOS = {
         "; open_second_client(); send(1)",
         ["refused", "unknown_outcome"],
     ),
+    "failed_sync": (
+        "import sqlite3; file = client._outbox._file; execute = file._database.execute\n"
+        "class Database:\n"
+        "    def execute(self, *arguments):\n"
+        "        execute(*arguments)\n"
+        "        error = sqlite3.OperationalError('disk I/O error')\n"
+        "        error.sqlite_errorname = 'SQLITE_IOERR_FSYNC'\n"
+        "        raise error\n"
+        "database, file._database = file._database, Database(); send(1)",
+        ["unknown_outcome"],
+    ),
     "other_thread": (
         "thread = threading.Thread(target=send, args=[1]); thread.start(); thread.join()",
         ["unknown_outcome"],

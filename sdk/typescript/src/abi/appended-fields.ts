@@ -17,12 +17,12 @@ export function removeAppendedFields(abi: Abi, deployed: AbiTable, expected: Abi
   return { ...deployed, value: { struct: { name, fields: fields.slice(0, fieldCount) } } };
 }
 
-/** Returns `row` without the properties that follow the fields of `expected`, if it starts with those. */
+/** Returns `row` with only the fields of `expected`, if it has all of those. The order of its properties means nothing. */
 export function removeAppendedValues(row: unknown, expected: AbiTable): unknown {
   const fields = getFields(expected);
   if (fields.length === 0 || typeof row !== "object" || row === null) return row;
-  const entries = Object.entries(row).slice(0, fields.length);
-  return fields.every(({ name }, index) => entries[index]?.[0] === name) ? Object.fromEntries(entries) : row;
+  const entries = Object.entries(row).filter(([key]) => fields.some(({ name }) => name === key));
+  return entries.length === fields.length ? Object.fromEntries(entries) : row;
 }
 
 /** A node's ABI is not proven, so `deployed` gives only the defaults of the fields that `table` lacks. */

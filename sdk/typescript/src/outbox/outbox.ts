@@ -56,6 +56,8 @@ export class Outbox {
   readonly #retryLocks = new Map<string, Promise<void>>();
   /** The refused transactions of which this client has submitted a copy, so that an identical call is no retry. */
   readonly #retriedIds = new Set<string>();
+  /** For each running call, the `#retriedIds` of any time since its start, which its list of refusals may still have. */
+  readonly #retriedIdSets = new Set<Set<string>>();
   /** The signed copies of refused transactions, by id, which the application has not submitted and may have discarded. */
   readonly #unsubmittedRetries = new Map<string, SignedTransaction>();
 
@@ -75,6 +77,7 @@ export class Outbox {
     sendCall: (context: CallContext) => Promise<T>,
   ): Promise<T> {
     const call: RunningCall = { callId: this.#calls.createCallId(intent), chainId: "" };
+    const retriedIds = this.#trackRetries();
     try {
       const identicalCalls = await this.#calls.registerCall(call.callId);
       const chainId = (call.chainId = await getChainId());
@@ -82,7 +85,7 @@ export class Outbox {
       for (const storedCall of storedCalls)
         if (!storedCall.refusal && !(await this.#collectCall(storedCall)))
           throw new PendingTransactionError(this.#collector.createCopy(storedCall));
-      call.retry = await this.#takeRefusal(storedCalls);
+      call.retry = await this.#takeRefusal(storedCalls, retriedIds);
       return await sendCall({
         chainId,
         refusedTransaction: call.retry?.original,
@@ -94,6 +97,7 @@ export class Outbox {
         throw duplicate ? new PendingTransactionError(markAsFound(duplicate)) : error;
       });
     } finally {
+      this.#retriedIdSets.delete(retriedIds);
       if (call.retry) this.#retriedIds.delete(call.retry.original.id);
       call.retry?.releaseLock();
       await this.#endCall(call);
@@ -106,28 +110,43 @@ export class Outbox {
     chainId: string,
     signCopy: (original: SignedTransaction | undefined) => Promise<SignedTransaction>,
   ): Promise<SignedTransaction> {
-    // Without a storage, no refusal is reported before the expiry.
-    const calls = await this.#calls.listCallsIfStored(intent);
-    const retry = await this.#takeRefusal(calls.filter(({ transaction }) => transaction.chainId === chainId));
+    const retriedIds = this.#trackRetries();
+    let retry;
     try {
+      // Without a storage, no refusal is reported before the expiry.
+      const calls = await this.#calls.listCallsIfStored(intent);
+      retry = await this.#takeRefusal(
+        calls.filter(({ transaction }) => transaction.chainId === chainId),
+        retriedIds,
+      );
       const signed = await signCopy(retry?.original);
       if (retry) this.#unsubmittedRetries.set(retry.original.id, signed);
       return signed;
     } finally {
+      this.#retriedIdSets.delete(retriedIds);
       retry?.releaseLock();
     }
   }
 
+  #trackRetries(): Set<string> {
+    const retriedIds = new Set(this.#retriedIds);
+    this.#retriedIdSets.add(retriedIds);
+    return retriedIds;
+  }
+
+  #recordRetry(id: string): void {
+    for (const retriedIds of [this.#retriedIds, ...this.#retriedIdSets]) retriedIds.add(id);
+  }
+
   /** Throws if every refused transaction has a signed retry that was not submitted, since a new key could pay twice. */
-  async #takeRefusal(calls: StoredCall[]): Promise<Retry | undefined> {
+  async #takeRefusal(calls: StoredCall[], retriedIds: Set<string>): Promise<Retry | undefined> {
     for (const call of calls.filter(({ refusal }) => refusal)) {
       const { id } = call.transaction;
       const releaseLock = await this.#acquireRetryLock(id);
       let isTaken = false;
       try {
-        if (this.#retriedIds.has(id) || (await this.#collectCall(call))) continue;
-        // The application may have submitted its signed retry during that request.
-        isTaken = !this.#unsubmittedRetries.has(id) && !this.#retriedIds.has(id);
+        if (retriedIds.has(id) || (await this.#collectCall(call, retriedIds))) continue;
+        isTaken = !this.#unsubmittedRetries.has(id) && !retriedIds.has(id);
         if (isTaken) return { original: call.transaction, releaseLock };
       } finally {
         if (!isTaken) releaseLock();
@@ -153,12 +172,18 @@ export class Outbox {
     };
   }
 
-  /** Removes `call` if it is decided, and returns whether it is. Throws if it was executed, because the caller may not know that. */
-  async #collectCall(call: StoredCall): Promise<boolean> {
+  /**
+   * Removes `call` if it is decided, and returns whether it is. Throws if it was executed, because the caller may not know
+   * that. Its record then stays until the receipt is collected.
+   */
+  async #collectCall(call: StoredCall, retriedIds?: Set<string>): Promise<boolean> {
     const submission = new Submission(this.#collector.createCopy(call));
     await pollSubmission(this.#transport, submission, 0);
-    if (!submission.result) return false;
+    // The application may have submitted its signed retry during that request.
+    if (!submission.result || retriedIds?.has(call.transaction.id)) return false;
     this.#unsubmittedRetries.delete(call.transaction.id);
+    if ("outcome" in submission.result && mayHaveExecuted(submission.result))
+      throw new PendingTransactionError(submission.transaction);
     const replacement = await this.#finishSubmission(submission, 0);
     if (replacement ?? mayHaveExecuted(submission.result))
       throw new PendingTransactionError(replacement ?? submission.transaction);
@@ -188,7 +213,7 @@ export class Outbox {
       throw "outcome" in outcome ? new ExecutionError(outcome, true) : outcome;
     }
     call.submission = submission;
-    if (call.retry) this.#retriedIds.add(call.retry.original.id);
+    if (call.retry) this.#recordRetry(call.retry.original.id);
     call.retry?.releaseLock();
     for (const watcher of this.#watchers)
       watcher.addCall({ callId, timeMs: Date.now(), transaction: stored });
@@ -223,8 +248,25 @@ export class Outbox {
   }
 
   async submitBatch(transactions: readonly SignedTransaction[], timeoutMs: number): Promise<Outcome[]> {
-    const deadline = performance.now() + timeoutMs;
-    for (const { id } of transactions) if (this.#unsubmittedRetries.delete(id)) this.#retriedIds.add(id);
+    for (const { id } of transactions) if (this.#unsubmittedRetries.delete(id)) this.#recordRetry(id);
+    // Each of these can be a refused one, whose key an identical call must not take meanwhile.
+    const resentIds = transactions.flatMap((transaction) =>
+      isUnsent(transaction) || isFound(transaction) || this.#retriedIds.has(transaction.id)
+        ? []
+        : [transaction.id],
+    );
+    for (const id of resentIds) this.#recordRetry(id);
+    try {
+      return await this.#submitTransactions(transactions, performance.now() + timeoutMs);
+    } finally {
+      for (const id of resentIds) this.#retriedIds.delete(id);
+    }
+  }
+
+  async #submitTransactions(
+    transactions: readonly SignedTransaction[],
+    deadline: number,
+  ): Promise<Outcome[]> {
     const storedCalls = transactions.every(isUnsent)
       ? undefined
       : (await this.#calls.readSnapshot().catch(ignoreStorageError))?.calls;
