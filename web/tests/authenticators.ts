@@ -24,11 +24,15 @@ async function addAuthenticator(session: CDPSession, transport: "internal" | "us
 }
 
 /** Opens `url` in a new profile on a device with its own authenticator. */
-export async function openDevice(browser: Browser, url: string): Promise<Device> {
+export async function openDevice(
+  browser: Browser,
+  url: string,
+  transport: "internal" | "usb" = "internal",
+): Promise<Device> {
   const page = await openSecurePage(browser, url);
   const session = await page.context().newCDPSession(page);
   await session.send("WebAuthn.enable");
-  return { page, session, authenticatorId: await addAuthenticator(session, "internal") };
+  return { page, session, authenticatorId: await addAuthenticator(session, transport) };
 }
 
 /**

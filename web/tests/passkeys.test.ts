@@ -1,6 +1,6 @@
 /** The game's passkeys, with Chromium's virtual authenticators as a player's devices. */
 
-import { Client, formatPublicKey, isPasskey, SecretKey } from "@meterchain/client";
+import { Client, createAddKeyAction, formatPublicKey, isPasskey, SecretKey } from "@meterchain/client";
 import type { Browser, Page } from "playwright-core";
 import { beforeAll, expect, test } from "vitest";
 
@@ -16,6 +16,7 @@ import {
   submitSearch,
 } from "./browser.js";
 import { startProgram } from "./process.js";
+import { readRecords } from "./storage.js";
 
 let devnet: Devnet;
 let client: Client;
@@ -84,6 +85,7 @@ test("a player signs up, adds a second device, and removes the first after losin
 
   await phone.page.reload();
   await phone.page.getByRole("heading", { name: "Your session key was removed" }).waitFor();
+  expect(await phone.page.getByRole("region", { name: "Devices" }).count()).toBe(0);
   await clickButton(phone.page, "End session");
   await clickButton(phone.page, "Sign in with a passkey");
   await expectText(phone.page.getByRole("alert")).toContain("That passkey no longer belongs to an account");
@@ -162,4 +164,45 @@ test("the service gives a key no second account, and keeps the guests' names fre
   expect(await requestAccount(publicKey, "dan")).toBe(200);
   expect(await requestAccount(publicKey)).toBe(409);
   expect(await requestAccount(SecretKey.generate().publicKey, "dan")).toBe(409);
+});
+
+async function openGuest(transport: "internal" | "usb") {
+  const device = await openDevice(browser, `${await startService()}/game`, transport);
+  const { page } = device;
+  page.on("dialog", (dialog) => void dialog.accept());
+  await clickButton(page, "Create an account and play");
+  await clickButton(page, "Add a device");
+  const devices = page.getByRole("region", { name: "Devices" });
+  await expectText(devices).toContain("has 1 passkey.");
+  return { ...device, devices, account: await getField(page, "Player").innerText() };
+}
+
+async function endSession(page: Page, account: string): Promise<void> {
+  await page.getByRole("region", { name: "Devices" }).waitFor();
+  await clickButton(page, "End session");
+  await expect.poll(async () => (await client.getAccount(account)).keys).toHaveLength(2);
+}
+
+test("a guest who has signed in with a security key removes it after losing it", async () => {
+  const { page, session, authenticatorId, devices, account } = await openGuest("usb");
+  await endSession(page, account);
+  await clickButton(page, "Sign in with a passkey");
+  await endSession(page, account);
+  await session.send("WebAuthn.clearCredentials", { authenticatorId });
+  await clickButton(page, `Continue as ${account}`);
+  await clickButton(page, "Remove all other devices");
+  await expectText(devices).toMatch(/has 0 passkeys|No passkey was used/);
+  expect(await listPasskeys(account)).toEqual([]);
+});
+
+test("removing the other devices keeps a passkey of this one", async () => {
+  const { page, account } = await openGuest("internal");
+  const countKeys = async () => (await client.getAccount(account)).keys.length;
+  const key =
+    /guests.*?([0-9a-f]{64})/.exec(JSON.stringify(await readRecords(page, "meterchain-game")))?.[1] ?? "";
+  const action = createAddKeyAction({ public_key: SecretKey.generate().publicKey, scope: "full" });
+  await client.sendAction({ account, keys: [SecretKey.fromHex(key)] }, action);
+  await clickButton(page, "Remove all other devices");
+  await expect.poll(countKeys).toBeLessThan(4);
+  expect(await listPasskeys(account)).toHaveLength(1);
 });

@@ -43,6 +43,8 @@ export class FaultProxy {
   responseHeaders: Record<string, string> = {};
 
   refusesUpgrades = false;
+  /** False in front of a server that has its own pages. */
+  servesPageFiles = true;
   /** The path of each request, and of each transaction on a WebSocket after the prefix `socket `. */
   readonly paths: string[] = [];
   readonly #socketServer = new WebSocketServer({ noServer: true });
@@ -101,7 +103,7 @@ export class FaultProxy {
       return;
     }
     // The scripts come from web/dist, so that a change to the pages can be tested without rebuilding the node.
-    const fileName = PAGE_FILES.get(path);
+    const fileName = this.servesPageFiles && PAGE_FILES.get(path);
     if (fileName) {
       response.setHeader("content-type", fileName.endsWith(".js") ? "text/javascript" : "text/css");
       response.end(await readFile(join(REPOSITORY, "web/dist", fileName)));

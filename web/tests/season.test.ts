@@ -2,14 +2,23 @@
 
 import { join } from "node:path";
 
-import { Client } from "@meterchain/client";
+import { Client, combineActions, SecretKey } from "@meterchain/client";
 import type { Page } from "playwright-core";
 import { beforeAll, expect, onTestFinished, test } from "vitest";
 
 import { BINARY, Devnet, REPOSITORY, runProgram } from "../../sdk/typescript/tests/devnet.js";
 import { addSecondDevice, openDevice } from "./authenticators.js";
-import { clickButton, expectText, getField, launchBrowser, saveScreenshot } from "./browser.js";
+import {
+  clickButton,
+  expectText,
+  getButton,
+  getField,
+  launchBrowser,
+  openTab,
+  saveScreenshot,
+} from "./browser.js";
 import { startProgram } from "./process.js";
+import { FaultProxy } from "./proxy.js";
 
 const HOUR_S = 3_600;
 
@@ -116,4 +125,95 @@ test("players sign up, play a whole season without a keeper, and keep their acco
   await laptop.page.reload();
   await clickButton(laptop.page, "Sign in");
   await expectText(laptop.page.getByRole("alert")).toBe("That passkey no longer belongs to an account.");
+});
+
+/** Signs `name` up behind a proxy, with 100 coins. */
+async function openPlayer(name: string) {
+  const browser = await launchBrowser();
+  onTestFinished(() => browser.close());
+  const [client, proxy] = [new Client(devnet.urls), await FaultProxy.start(await servePage(devnet))];
+  proxy.servesPageFiles = false;
+  const device = await openDevice(browser, proxy.url);
+  await signUp(device.page, name);
+  const token = await client.loadContract("token");
+  await token.callAction(await client.getDevnetSigner("token"), "mint", { amounts: [[name, 100]] });
+  await expectText(getField(device.page, "Coins")).toBe("100");
+  return { ...device, browser, client, proxy };
+}
+
+test("a call, its result and the page itself outlast a reload and an outage", async () => {
+  const { page, proxy } = await openPlayer("c".repeat(32));
+  expect(await page.evaluate("document.documentElement.scrollWidth <= innerWidth")).toBe(true);
+  proxy.droppedRequests = /v1\/transactions/;
+  proxy.paths.length = 0;
+  await clickButton(page, "Spin for 5 coins");
+  await expect.poll(() => proxy.paths.join()).toContain("/v1/transactions");
+  await page.reload();
+  await expectText(page.getByRole("status")).toContain("waiting for the chain");
+  expect(await getButton(page, "Spin for 5 coins").isDisabled()).toBe(true);
+  proxy.droppedRequests = undefined;
+  await expectPanel(page, "Results").toMatch(/^Your latest results Your spin (lost|won \d+ coins)$/i);
+
+  proxy.droppedRequests = /v1\/|client\.js/;
+  await page.reload();
+  await expectText(page.getByRole("status")).toContain("not reachable");
+  proxy.droppedRequests = undefined;
+  await expectPanel(page, "Results").toContain("Your spin");
+});
+
+test("a press survives a change of its list, and a second tap buys nothing", async () => {
+  const { page, client } = await openPlayer("dan");
+  await page.clock.install();
+  await page.clock.pauseAt(Date.now() + 1_000);
+  await getButton(page, "Buy an item for 10 coins").press("Enter");
+  await expect.poll(() => page.clock.runFor(1).then(() => getField(page, "Coins").innerText())).toBe("90");
+  expect(await getButton(page, "Buy an item for 10 coins").isDisabled()).toBe(true);
+  await page.clock.resume();
+  await expect.poll(() => page.evaluate("document.activeElement.id")).toBe("buy-item");
+
+  const items = page.getByRole("region", { name: "Items" });
+  await getButton(page, "Start an auction").hover();
+  await page.mouse.down();
+  const [season, token] = await Promise.all(["season", "token"].map((name) => client.loadContract(name)));
+  const stored = await page.evaluate<string>(`JSON.parse(localStorage["season-player"]).sessionKey`);
+  const calls = [
+    token?.createAction("approve", { spender: "season", amount: 10 }),
+    season?.createAction("buy_item", {}),
+  ];
+  await client.sendAction(
+    { account: "dan", keys: [SecretKey.fromHex(stored)] },
+    combineActions(calls.filter((call) => call !== undefined)),
+  );
+  await expect.poll(() => items.getByRole("listitem").count()).toBe(2);
+  await page.mouse.up();
+  await expectText(items).toContain("of dan: no bid");
+});
+
+test("a sign-out ends the session in every tab, and an ended session can be renewed", async () => {
+  const { page, client, proxy } = await openPlayer("eve");
+  const sessionKey = () => page.evaluate<string>(`JSON.parse(localStorage["season-player"]).sessionKey`);
+  const tab = await openTab(page.context(), proxy.url, new URL(page.url()).hostname);
+  await expectText(getField(tab, "Player")).toBe("eve");
+  await page.bringToFront();
+  await clickButton(page, "Sign out");
+  await getButton(tab, "Sign in").waitFor();
+  await clickButton(page, "Sign in");
+  await expectText(getField(page, "Player")).toBe("eve");
+  expect((await client.getAccount("eve")).keys).toHaveLength(2);
+
+  const previousKey = await sessionKey();
+  await page.evaluate(`import("./account.js").then(async ({ client, loadPlayer }) => {
+    const [{ createRemoveKeyAction }, player] = [await import("./client.js"), await loadPlayer()];
+    await client.sendAction({ ...player, keys: [player.passkey] }, createRemoveKeyAction(player.sessionKey.publicKey));
+  })`);
+  await clickButton(page, "Buy an item for 10 coins");
+  await expectText(page.getByRole("alert")).toBe("Your session has ended. Renew it to go on.");
+  await clickButton(page, "Renew the session");
+  await getButton(page, "Renew the session").waitFor({ state: "hidden" });
+  await clickButton(page, "Buy an item for 10 coins");
+  await expectText(getField(page, "Coins")).toBe("90");
+  expect(await sessionKey()).not.toBe(previousKey);
+
+  await page.goto(`${page.url()}#recover=eve:12`);
+  await expectText(page.getByRole("alert")).toContain("This recovery link is incomplete");
 });

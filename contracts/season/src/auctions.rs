@@ -2,6 +2,7 @@
 
 use meterchain_sdk::prelude::*;
 
+use crate::standings::collect_prizes;
 use crate::{Error, TOKEN, collect_coins, compute_deadline_us};
 
 pub const ITEM_PRICE: u64 = 10;
@@ -37,12 +38,12 @@ pub struct AuctionSettled {
     pub amount: u64,
 }
 
-/// Returns the item's id. Send it in one transaction with `token.approve` of the price, which then
-/// leaves no approval behind, whether or not the purchase succeeds.
+/// Returns the item's id. The price goes to the prize pool. Send it in one transaction with
+/// `token.approve`, which then leaves no approval behind, whether or not the purchase succeeds.
 #[action]
 pub fn buy_item() -> u64 {
     let buyer = get_direct_sender();
-    collect_coins(buyer, ITEM_PRICE);
+    collect_prizes(buyer, ITEM_PRICE);
     let item_id = ITEM_COUNT.update(&(), |count| core::mem::replace(count, *count + 1));
     ITEMS.set(&(buyer, item_id), &());
     item_id

@@ -26,6 +26,7 @@ pub enum Error {
     TooLate = 9,
     UnknownAuction = 10,
     BidTooLow = 11,
+    OwnCoins = 12,
 }
 
 /// Returns the time `duration_s` seconds from now.

@@ -3,7 +3,7 @@
 
 use meterchain_sdk::prelude::*;
 
-use crate::standings::{POINTS, get_open_season, get_player};
+use crate::standings::{SEASON, award_points, get_open_season, get_player};
 use crate::{Error, compute_deadline_us};
 
 pub const STONE_COUNT: u8 = 9;
@@ -97,7 +97,9 @@ fn start_turn(
     other_player: Name,
     stone_count: u8,
 ) -> Result<(), Error> {
-    let deadline_us = compute_deadline_us(get_open_season()?.turn_timeout_s);
+    // A running match goes on after the season's end.
+    let season = SEASON.get(&()).ok_or(Error::SeasonNotOpen)?;
+    let deadline_us = compute_deadline_us(season.turn_timeout_s);
     let state = Match {
         mover,
         other_player,
@@ -113,7 +115,7 @@ fn start_turn(
 /// A match that ends after the season gives no points, since the payout has begun.
 fn record_win(match_id: u64, winner: Name, loser: Name, is_timeout: bool) {
     if get_open_season().is_ok() {
-        POINTS.update(&winner, |points| *points += WIN_POINTS);
+        award_points(winner, WIN_POINTS);
     }
     MatchEnded {
         winner,

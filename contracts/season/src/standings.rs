@@ -27,9 +27,14 @@ pub const PLAYER_COUNT: Table<(), u64> = Table::new("player_count");
 #[table]
 pub const PLAYERS: Table<u64, Name> = Table::new("players");
 
-/// Each point is worth one coin. The owner gives the contract those for the wins.
+/// Each point is worth one coin, which is set aside when the point is awarded.
 #[table]
 pub const POINTS: Table<Name, u64> = Table::new("points");
+
+/// The coins that can still become points. The contract's balance also has bids, stakes and owed
+/// prizes, so it cannot tell what the payout may spend.
+#[table]
+pub const PRIZE_POOL: Table<(), u64> = Table::new("prize_pool");
 
 #[derive(Event)]
 pub struct BatchPaid {
@@ -55,6 +60,17 @@ pub fn set_season(duration_s: u32, turn_timeout_s: u32) -> Result<(), Error> {
         },
     );
     close_season::call(0).schedule_at_time(0, end_time_us);
+    Ok(())
+}
+
+/// Adds `amount` of the sender's coins to the prize pool.
+#[action]
+pub fn add_prizes(amount: u64) -> Result<(), Error> {
+    let sender = get_direct_sender();
+    if sender == get_contract() {
+        return Err(Error::OwnCoins);
+    }
+    collect_prizes(sender, amount);
     Ok(())
 }
 
@@ -86,7 +102,7 @@ pub fn close_season(first_batch_index: u64) {
     }
 }
 
-/// If `token` is paused or the contract lacks coins, the chain repeats this call until it succeeds.
+/// If `token` is paused, the chain repeats this call until it succeeds.
 #[action]
 pub fn pay_batch(batch_index: u64) {
     require_scheduled_call();
@@ -106,14 +122,28 @@ pub fn pay_batch(batch_index: u64) {
     .emit();
 }
 
+pub(crate) fn collect_prizes(payer: Name, amount: u64) {
+    collect_coins(payer, amount);
+    PRIZE_POOL.update(&(), |pool| *pool += amount);
+}
+
+/// Gives `player` up to `max_points`, as far as the prize pool covers them.
+pub(crate) fn award_points(player: Name, max_points: u64) {
+    let pool = PRIZE_POOL.get(&()).unwrap_or(0);
+    let awarded_points = max_points.min(pool);
+    PRIZE_POOL.set(&(), &(pool - awarded_points));
+    POINTS.update(&player, |points| *points += awarded_points);
+}
+
 pub(crate) fn get_open_season() -> Result<Season, Error> {
     (SEASON.get(&()))
         .filter(|season| get_time_us() < season.end_time_us)
         .ok_or(Error::SeasonNotOpen)
 }
 
-/// Returns the sender, who must have joined the season.
+/// Returns the sender, who must have joined the open season.
 pub(crate) fn get_player() -> Result<Name, Error> {
+    get_open_season()?;
     let player = get_direct_sender();
     POINTS.get(&player).map(|_| player).ok_or(Error::NotJoined)
 }

@@ -48,9 +48,15 @@ fn add_player(chain: &mut TestChain, name: &str) {
 
 /// Returns a chain on which `ann` and `bob` have joined the season.
 fn start_chain() -> TestChain {
+    let mut chain = start_unfunded_chain();
+    set_balance(&mut chain, "studio", TREASURY);
+    pay_for(&mut chain, "studio", TREASURY, add_prizes::call(TREASURY)).unwrap();
+    chain
+}
+
+fn start_unfunded_chain() -> TestChain {
     let mut chain = TestChain::new();
     chain.deploy_module("token", "../token/token.wasm");
-    set_balance(&mut chain, "season", TREASURY);
     let start = set_season::call(SEASON_BLOCKS as u32 / 2, TURN_BLOCKS as u32 / 2);
     assert!(
         chain
@@ -239,6 +245,36 @@ fn winning_spin_gets_the_stakes_up_to_its_own() {
     assert_eq!(prizes, [0, 2 * SPIN_PRICE, 0]);
     assert_eq!(get_balance(&mut chain, "bob"), INITIAL_BALANCE + SPIN_PRICE);
     assert_eq!(chain.get_row(&POT, &()), Some(SPIN_PRICE));
+}
+
+#[test]
+fn payout_spends_no_bid_and_no_stake() {
+    let mut chain = start_unfunded_chain();
+    let ((), item_id) = pay_for(&mut chain, "ann", ITEM_PRICE, buy_item::call()).unwrap();
+    (chain.send_call("ann", open_auction::call(item_id, SEASON_BLOCKS as u32))).unwrap();
+    pay_for(&mut chain, "bob", 30, place_bid::call(item_id, 30)).unwrap();
+    pay_for(&mut chain, "bob", SPIN_PRICE, spin::call()).unwrap();
+    chain.script_draws([1]).settle_ticket::<u64>().unwrap();
+    for _ in 0..10 {
+        start_match(&mut chain);
+        for player in ["ann", "bob", "ann"] {
+            chain.send_call(player, take_stones::call(7, 3)).unwrap();
+        }
+    }
+    chain.advance_blocks(SEASON_BLOCKS + 2);
+    assert_eq!(get_balance(&mut chain, "season"), 30 + SPIN_PRICE);
+    chain.advance_blocks(SEASON_BLOCKS);
+    assert_eq!(get_balance(&mut chain, "ann"), INITIAL_BALANCE + 1 + 30);
+}
+
+#[test]
+fn running_match_goes_on_after_the_season() {
+    let mut chain = start_chain();
+    start_match(&mut chain);
+    chain.send_call("season", set_season::call(0, 10)).unwrap();
+    chain.send_call("ann", take_stones::call(7, 3)).unwrap();
+    let receipt = chain.send_call("ann", open_match::call(8));
+    assert!(receipt.has_error(Error::SeasonNotOpen));
 }
 
 #[test]

@@ -4,10 +4,12 @@ import {
   ApiError,
   Client,
   createAddKeyAction,
+  createRemoveKeyAction,
   createSetKeysAction,
   isName,
   isPasskey,
   Passkey,
+  PendingTransactionError,
   SecretKey,
 } from "./client.js";
 
@@ -61,8 +63,22 @@ export async function startSession(owner) {
   storePlayer({ account: owner.account, passkey: owner.keys[0], sessionKey: keys[0].toHex() });
 }
 
-export function signOut() {
+/**
+ * Returns false once any tab has signed out or started another session.
+ * @param {Player} player
+ */
+export function isSignedIn({ sessionKey }) {
+  return loadStoredPlayer()?.sessionKey === sessionKey.toHex();
+}
+
+/**
+ * Forgets the session's key, and removes it from the account. If that fails, it expires within an hour.
+ * @param {Player} player
+ */
+export async function signOut({ account, passkey, sessionKey }) {
   localStorage.removeItem(STORAGE_KEY);
+  const action = createRemoveKeyAction(sessionKey.publicKey);
+  await client.submitTransaction(await client.signAction({ account, keys: [passkey] }, action, { sponsor }));
 }
 
 /**
@@ -89,6 +105,15 @@ export async function signUp(typedName) {
   await startSession({ account, keys: [passkey] });
 }
 
+/**
+ * Returns the outcome of the identical call that `error` reports, which blocks others until then.
+ * @param {unknown} error
+ */
+export function collectPendingCall(error) {
+  if (!(error instanceof PendingTransactionError)) throw error;
+  return client.submitTransaction(error.transaction);
+}
+
 /** @param {Player} player */
 export async function countPasskeys({ account }) {
   return (await client.getAccount(account)).keys.filter(({ public_key }) => isPasskey(public_key)).length;
@@ -109,5 +134,7 @@ export async function removeOtherDevices({ account, passkey, sessionKey }) {
   const keys = (await client.getAccount(account)).keys.filter(({ public_key }) =>
     [passkey.publicKey, sessionKey.publicKey].includes(public_key),
   );
-  await client.sendAction({ account, keys: [passkey] }, createSetKeysAction(account, keys, 1));
+  await client
+    .sendAction({ account, keys: [passkey] }, createSetKeysAction(account, keys, 1))
+    .catch(collectPendingCall);
 }

@@ -2,26 +2,44 @@
 // reloads the page.
 
 import { parseRecoveryLink, Passkey, redeemRecoveryLink } from "./client.js";
-import { bindTask, getElement, runTask } from "./view.js";
+import { bindTask, getElement, isConnectionError, runTask, showError } from "./view.js";
 
 const REMOVAL_QUESTION = "Every other passkey and session of this account stops working. Continue?";
+const STATUS_INTERVAL_MS = 5_000;
 
-addEventListener("hashchange", () => location.reload());
+const reloadPage = () => location.replace(location.pathname);
 
-await runTask(async () => {
+/** @param {import("./client.js").Client} client */
+async function watchStatus(client) {
+  for (;;) {
+    await new Promise((resolve) => setTimeout(resolve, STATUS_INTERVAL_MS));
+    const status = await client.getStatus().catch(() => undefined);
+    getElement("#outage").hidden = status?.ready === true;
+  }
+}
+
+async function showPage() {
   // These modules read the chain as they load, so importing them here shows their errors.
   const [account, { startGame }] = await Promise.all([import("./account.js"), import("./game.js")]);
-  const reloadPage = () => location.replace(location.pathname);
+  void watchStatus(account.client);
 
   const link = parseRecoveryLink(location.hash);
   if (link) {
+    /** @type {Awaited<ReturnType<typeof redeemRecoveryLink>> | undefined} */
+    let owner;
     getElement("#recovery-title").textContent = `Recover ${link.account}`;
-    bindTask(getElement("#recover"), () =>
-      redeemRecoveryLink(account.client, link).then(account.startSession).then(reloadPage),
-    );
+    bindTask(getElement("#recover"), async () => {
+      // A link works once, so a second attempt, or a sign-in after a reload, uses the passkey of the first.
+      owner ??= await redeemRecoveryLink(account.client, link);
+      history.replaceState(null, "", location.pathname);
+      getElement("#recover").textContent = "Sign in with the new passkey";
+      await account.startSession(owner).then(reloadPage);
+    });
     getElement("#recovery").hidden = false;
     return;
   }
+  if (location.hash.startsWith("#recover"))
+    throw new Error("This recovery link is incomplete. Open the whole link that the staff gave you.");
 
   const player = await account.loadPlayer();
   if (!player) {
@@ -46,10 +64,20 @@ await runTask(async () => {
     getElement("#remove-devices"),
     () => confirm(REMOVAL_QUESTION) && account.removeOtherDevices(player).then(showDevices),
   );
-  bindTask(getElement("#sign-out"), () => {
-    account.signOut();
-    reloadPage();
-  });
-  await Promise.all([showDevices(), startGame({ account: player.account, keys: [player.sessionKey] })]);
+  bindTask(getElement("#sign-out"), () => account.signOut(player).finally(reloadPage));
+  // It fails with a sentence if the passkey was removed together with the session.
+  bindTask(getElement("#renew"), () =>
+    Passkey.discover(account.client).then(account.startSession).then(reloadPage),
+  );
+  addEventListener("storage", () => account.isSignedIn(player) || reloadPage());
+  await Promise.all([showDevices(), startGame(player)]);
   getElement("#game").hidden = false;
+}
+
+addEventListener("hashchange", () => location.reload());
+
+await showPage().catch((/** @type {unknown} */ error) => {
+  // start.js waits for a node, and then reloads the page. A module that cannot be fetched gives a TypeError.
+  if (isConnectionError(error) || error instanceof TypeError) throw error;
+  showError(error);
 });

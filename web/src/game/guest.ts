@@ -146,6 +146,8 @@ export async function startGuestSession(chain: ChainInfo): Promise<void> {
     // Any tab may have removed or replaced the key during the approval.
     if (current?.key !== guest.key) return false;
     [current.isRecovering, keys.session] = [false, session];
+    // That passkey may be lost, so it must not be needed to remove it.
+    if (keys.passkey?.account === account) keys.passkey = undefined;
     return true;
   });
   if (!isStarted) throw new Error(REPLACED_KEY_MESSAGE);

@@ -86,6 +86,13 @@ export function describeSignInError(error: unknown, chain: ChainInfo): string | 
     : describeError(error, chain);
 }
 
+/** Describes the failure to add or remove a device, which is safe to repeat. */
+export function describeDeviceError(error: unknown, chain: ChainInfo): string | undefined {
+  return error instanceof MeterchainError && error.code === "unknown_outcome"
+    ? "The chain has not confirmed this change. Until it does, every device keeps the access that it had. Try again in a moment."
+    : describeError(error, chain);
+}
+
 /** `slot` is the chain's current one, so that a wait does not depend on the device's clock. */
 export function describeError(error: unknown, chain: ChainInfo, slot?: number): string | undefined {
   if (!error) return undefined;

@@ -5,7 +5,7 @@ import { client } from "../common/client.js";
 import { ErrorAlert } from "../common/components.js";
 import { reloadQueries, useQuery } from "../common/query.js";
 import { detectSignUpService, useGuest } from "./guest.js";
-import { describeSignInError } from "./messages.js";
+import { describeDeviceError, describeSignInError } from "./messages.js";
 import {
   acceptsPasskeys,
   addPasskey,
@@ -88,13 +88,14 @@ export function RecoveryLinkPanel({ chain }: { chain: ChainInfo }) {
 export function DevicesPanel({ chain, session }: { chain: ChainInfo; session: Session }) {
   const owners = [useStoredKeys(chain).passkey?.account, useGuest(chain).account];
   const isOwner = acceptsPasskeys(chain) && owners.includes(session.account);
-  return isOwner ? <DeviceControls chain={chain} session={session} /> : null;
+  return isOwner ? <DeviceControls key={session.keys[0].publicKey} chain={chain} session={session} /> : null;
 }
 
 function DeviceControls({ chain, session }: { chain: ChainInfo; session: Session }) {
   const keys = useQuery(useCallback(() => client.getAccount(session.account), [session.account])).data?.keys;
   const { isRunning, error, runTask } = useTask();
-  if (!keys) return null;
+  // A device that another has removed can change nothing.
+  if (!keys?.some(({ public_key }) => public_key === session.keys[0].publicKey)) return null;
   const passkeyCount = keys.filter(({ public_key }) => isPasskey(public_key)).length;
   async function removeDevices() {
     if (confirm(REMOVAL_QUESTION)) await removeOtherDevices(chain, session).then(reloadQueries);
@@ -113,7 +114,7 @@ function DeviceControls({ chain, session }: { chain: ChainInfo; session: Session
       <button disabled={isRunning} onClick={() => runTask(removeDevices)}>
         Remove all other devices
       </button>
-      <ErrorAlert error={describeSignInError(error, chain)} />
+      <ErrorAlert error={describeDeviceError(error, chain)} />
     </section>
   );
 }

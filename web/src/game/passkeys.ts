@@ -7,6 +7,7 @@ import {
   createSetKeysAction,
   isName,
   Passkey,
+  PendingTransactionError,
   type RecoveryLink,
   redeemRecoveryLink,
   type Signer,
@@ -22,6 +23,8 @@ const FIRST_PASSKEY_PROTOCOL_VERSION = 5;
 const NAME_MESSAGE =
   "A name has 1 to 32 letters, digits, dots, hyphens or underscores. It starts with a letter or a digit, and not with guest-.";
 
+const redemptions = new Map<string, Awaited<ReturnType<typeof redeemRecoveryLink>>>();
+
 export function acceptsPasskeys(chain: ChainInfo): boolean {
   return chain.protocol_version >= FIRST_PASSKEY_PROTOCOL_VERSION && Passkey.isSupported();
 }
@@ -32,6 +35,10 @@ function createFullKey({ publicKey }: Passkey): AccountKey {
 
 async function storePasskey(chain: ChainInfo, account: string, { publicKey, credentialId }: Passkey) {
   await updateKeys(chain, (keys) => (keys.passkey = { account, publicKey, credentialId }));
+}
+
+async function recordLocalPasskey(chain: ChainInfo, { publicKey, isLocal }: Passkey): Promise<void> {
+  if (isLocal) await updateKeys(chain, (keys) => (keys.localPasskeys ??= []).push(publicKey));
 }
 
 async function startSession(chain: ChainInfo, account: string, passkey: Passkey): Promise<void> {
@@ -71,21 +78,37 @@ export async function addPasskey(chain: ChainInfo, account: string): Promise<voi
   const passkey = await Passkey.create(account, {
     excluded: owner.keys.filter((key) => key instanceof Passkey),
   });
+  await recordLocalPasskey(chain, passkey);
   await client.sendAction(owner, createAddKeyAction(createFullKey(passkey)));
 }
 
-/** Keeps only the key with which this device has signed in, and its session. */
+/** Keeps only the key with which this device has signed in, its session, and the passkeys that it has added for itself. */
 export async function removeOtherDevices(chain: ChainInfo, session: Session): Promise<void> {
-  const [owner, account] = await Promise.all([
+  const [owner, account, { localPasskeys = [] }] = await Promise.all([
     loadOwner(chain, session.account),
     client.getAccount(session.account),
+    loadKeys(chain),
   ]);
-  const publicKeys = [...owner.keys, ...session.keys].map(({ publicKey }) => publicKey);
+  const publicKeys = [
+    ...[...owner.keys, ...session.keys].map(({ publicKey }) => publicKey),
+    ...localPasskeys,
+  ];
   const keys = account.keys.filter(({ public_key }) => publicKeys.includes(public_key));
-  await client.sendAction(owner, createSetKeysAction(account.name, keys, 1));
+  try {
+    await client.sendAction(owner, createSetKeysAction(account.name, keys, 1));
+  } catch (error) {
+    if (!(error instanceof PendingTransactionError)) throw error;
+    // A device can have been added since that removal.
+    await client.submitTransaction(error.transaction);
+    if ((await client.getAccount(account.name)).keys.length > keys.length)
+      await removeOtherDevices(chain, session);
+  }
 }
 
+/** A link works once, so a second attempt continues with the passkey of the first. */
 export async function recoverAccount(chain: ChainInfo, link: RecoveryLink): Promise<void> {
-  const { account, keys } = await redeemRecoveryLink(client, link);
+  const redemption = redemptions.get(link.key.publicKey) ?? (await redeemRecoveryLink(client, link));
+  redemptions.set(link.key.publicKey, redemption);
+  const { account, keys } = redemption;
   await startSession(chain, account, keys[0]);
 }

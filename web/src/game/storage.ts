@@ -32,8 +32,10 @@ export interface StoredKeys {
   /** The page uses the first. Only an import adds others. */
   guests: GuestRecord[];
   session?: SessionRecord | undefined;
-  /** The passkey that this browser used last. */
-  passkey?: PasskeyRecord & { account: string };
+  /** The passkey with which this browser signed in last, unless a guest's key has signed in to that account since. */
+  passkey?: (PasskeyRecord & { account: string }) | undefined;
+  /** The public keys of the passkeys that were created on this device. */
+  localPasskeys?: string[];
   /** The public keys that have been imported, because a crash can undo the removal of their source. */
   importedKeys: string[];
 }
