@@ -273,6 +273,11 @@ impl<B: Batch> Schedule<B> {
             self.workers.idle_count.fetch_sub(1, SeqCst);
             if !has_work || is_closed() {
                 self.workers.total_count.fetch_sub(1, Relaxed);
+                // A thread that has added work since the poll can have counted on this worker.
+                std::sync::atomic::fence(SeqCst);
+                if !is_closed() && self.has_work() {
+                    self.request_worker();
+                }
                 return;
             }
             let mut is_first = true;

@@ -68,6 +68,9 @@ impl<B: Batch> Segment<B> {
         segment.raise_admission_limit(MIN_RUN_AHEAD);
         (0..worker_count).for_each(|_| segment.schedule.spawn_worker());
         segment.raise_admission_limit(run_ahead);
+        // The workers can have run out of tasks, and left, while this thread planned further ones.
+        std::sync::atomic::fence(SeqCst);
+        segment.schedule.spawn_worker();
         segment
     }
 
