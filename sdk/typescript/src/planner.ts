@@ -26,6 +26,7 @@ import {
   checkAllowance,
   coversLimit,
   isAdmissible,
+  isExemptRevocation,
   loadAccounts,
 } from "./preflight.js";
 import { checkRange } from "./ranges.js";
@@ -171,7 +172,8 @@ export class Planner {
       const isPaused = deployments.some((entry) => entry?.isPaused);
       if (isPaused || !isAdmissible(await this.getCachedChain(), transaction, accounts, keys))
         await checkAdmission(this.#transport, chain, transaction, keys);
-      await checkAllowance(this.#client, transaction, accounts);
+      if (!(await isExemptRevocation(this.#transport, chain, transaction, accounts, keys)))
+        await checkAllowance(this.#client, transaction, accounts);
     }
     if (deployment && simulation)
       profile?.recordSimulation(measureCall(deployment.abi, call.action), simulation);

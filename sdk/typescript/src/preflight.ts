@@ -73,13 +73,30 @@ export function isAdmissible(
   return !sender.is_banned && canSign(sender, transaction, keys);
 }
 
-/** Throws the refusal that a node's state has for `transaction`, except for its allowance and its fingerprint. */
+/** Returns whether a node exempts `transaction` from the allowance that `accounts` lack, because it removes a key. */
+export async function isExemptRevocation(
+  transport: Transport,
+  chain: ChainInfo,
+  transaction: Transaction,
+  accounts: CallAccounts,
+  keys: readonly SigningKey[],
+): Promise<boolean> {
+  const canRemoveKeys =
+    transaction.contract === "system" && ["remove_key", "set_keys"].includes(transaction.action);
+  if (!canRemoveKeys || coversLimit(accounts, Number(transaction.max_cpu_us))) return false;
+  return (await checkAdmission(transport, chain, transaction, keys)) !== "allowance_exceeded";
+}
+
+/**
+ * Throws the refusal that a node's state has for `transaction`, except for its allowance and its fingerprint.
+ * Otherwise returns the error code of its simulation.
+ */
 export async function checkAdmission(
   transport: Transport,
   chain: ChainInfo,
   transaction: Transaction,
   keys: readonly SigningKey[],
-): Promise<void> {
+): Promise<Simulation["error_code"]> {
   // A simulation checks the keys but not their signatures, so this copy cannot execute.
   const draft = await signTransaction(chain.chain_id, transaction, keys.map(createBlankKey));
   const request = { path: "v1/simulate", body: { transaction: draft.transaction } };
@@ -95,6 +112,7 @@ export async function checkAdmission(
       retryable: false,
       details: { contract },
     });
+  return code;
 }
 
 function includesCalls(scope: CallScope, transaction: Transaction): boolean {

@@ -377,6 +377,21 @@ test("a sponsored player without an allowance starts and ends a session", async 
   expect((await client.getAccount("sponsored_session")).keys).toHaveLength(1);
 });
 
+test("an owner without an allowance removes a key, but adds none", async () => {
+  await devnet.runCommand("account create drained --allowance-us 100000");
+  const owner = await client.getDevnetSigner("drained");
+  const session = await client.createSession(owner, "arcade");
+  await devnet.runCommand("account set-allowance drained 0");
+  const replacement = createSetKeysAction(
+    "drained",
+    [{ public_key: session.keys[0].publicKey, scope: "full" }],
+    1,
+  );
+  await expect(client.sendAction(owner, replacement)).rejects.toMatchObject({ code: "allowance_exceeded" });
+  await client.sendAction(owner, createRemoveKeyAction(session.keys[0].publicKey));
+  expect((await client.getAccount("drained")).keys).toHaveLength(1);
+});
+
 test("a refusal over HTTP is reported at once, and of it and its retry only one runs", async () => {
   await devnet.runCommand("account create retrying --allowance-us 1000000");
   const httpClient = new Client(devnet.urls, { WebSocket: null, retryTimeoutMs: 60_000 });
