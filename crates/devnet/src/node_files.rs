@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::num::NonZeroUsize;
 
 use meterchain_api::ApiConfig;
 use meterchain_crypto::derive_devnet_key;
@@ -57,7 +58,12 @@ impl Devnet {
             let config = NodeConfig {
                 worker_threads,
                 fault_controls_file: Some(FAULT_CONTROLS_FILE.into()),
-                api: ApiConfig::for_devnet(),
+                // A throttle's signals wake every thread, and the node pays for that out of its share.
+                api: ApiConfig {
+                    io_threads: worker_threads
+                        .and_then(|count| NonZeroUsize::new(count.div_ceil(2))),
+                    ..ApiConfig::for_devnet()
+                },
                 // A node that keeps every block would search for those before a copy's first.
                 storage: StorageConfig {
                     retention_bytes: (self.manifest.copy_of.is_some())

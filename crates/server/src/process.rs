@@ -92,6 +92,10 @@ fn run_runtime(config: NodeConfig) -> anyhow::Result<()> {
             .get()
             .min(MAX_DEFAULT_WORKER_THREADS),
     );
+    config
+        .worker_threads
+        .into_iter()
+        .for_each(meterchain_storage::limit_pack_threads);
     // Without seeds, the operator's choice of an archive is the only statement about the live branch.
     if !config.relay.seeds.is_empty() {
         mark_empty_directory(directory.get_path()).context("cannot write to the data directory")?;

@@ -157,6 +157,31 @@ fn failures_name_their_cause_and_change_nothing() {
         .expect_failure("invalid genesis");
 }
 
+/// A throttle's signals wake every thread, and the node pays for that out of its share.
+#[test]
+fn node_starts_threads_only_for_its_share_of_the_machine() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 300");
+    // Large blocks start the packer's pool, whether or not the node keeps up with them.
+    devnet.run_command("bench --devnet net --rate 3000 --duration 2");
+    let tasks = std::fs::read_dir(format!(
+        "/proc/{}/task",
+        devnet.run_verb("status")[0]["pid"]
+    ))
+    .unwrap();
+    let names = Vec::from_iter(
+        tasks.filter_map(|task| std::fs::read_to_string(task.unwrap().path().join("comm")).ok()),
+    );
+    let io_thread_count = names
+        .iter()
+        .filter(|name| name.starts_with("api-io"))
+        .count();
+    assert!(io_thread_count <= 2, "{names:?}");
+    assert!(
+        !names.iter().any(|name| name.starts_with("packer-")),
+        "{names:?}"
+    );
+}
+
 #[test]
 fn generate_writes_the_same_files_on_every_machine() {
     let machines = [Workspace::new(), Workspace::new()];

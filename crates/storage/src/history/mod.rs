@@ -67,6 +67,7 @@ pub use self::archive_import::ArchivedBranch;
 pub use self::archive_link::FinalityCheck;
 pub use self::backfill::BlockInserter;
 pub use self::detached::intersect_ranges;
+pub use self::pack::limit_pack_threads;
 pub use self::search::{HistoryCursor, HistoryFilter, HistoryPage, InvalidCursor};
 pub use self::stored_transaction::StoredTransaction;
 pub use self::tags::TopicSource;

@@ -21,6 +21,7 @@ use meterchain_types::{
 use parking_lot::Mutex;
 
 use self::chunk::{MaskedEntry, Predictor, decode_chunk};
+pub use self::threads::limit_pack_threads;
 use self::verification::VerifiedContent;
 use super::block_index::compute_key;
 use super::error::{HistoryError, Result};

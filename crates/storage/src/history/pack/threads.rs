@@ -1,6 +1,6 @@
 //! The low-priority threads that help whoever writes a pack.
 
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 
 use meterchain_platform::lower_thread_priority;
 use rayon::prelude::*;
@@ -10,9 +10,17 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 /// cores it keeps up, and at every moment it leaves most cores to the main path.
 const CORES_PER_THREAD: usize = 4;
 
+static MAX_CORE_COUNT: OnceLock<usize> = OnceLock::new();
+
+/// Sizes the pool for `core_count` cores instead of the machine's, unless a pack has been written.
+pub fn limit_pack_threads(core_count: usize) {
+    MAX_CORE_COUNT.get_or_init(|| core_count);
+}
+
 /// Without a pool, the caller does the work.
 static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
     let core_count = std::thread::available_parallelism().ok()?.get();
+    let core_count = core_count.min(*MAX_CORE_COUNT.get().unwrap_or(&usize::MAX));
     let builder = ThreadPoolBuilder::new()
         .num_threads(core_count.div_ceil(CORES_PER_THREAD))
         .thread_name(|index| format!("packer-{index}"))
