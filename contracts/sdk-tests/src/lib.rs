@@ -136,3 +136,13 @@ pub fn shuffle_cards(cards: [u8; 3]) -> [u8; 3] {
 pub fn fill_stack() -> u8 {
     core::hint::black_box(&[core::hint::black_box(1_u8); 40_000])[0]
 }
+
+#[derive(Event)]
+pub struct Ping {
+    pub value: u8,
+}
+
+#[action]
+pub fn emit_ping() {
+    Ping { value: 1 }.emit();
+}

@@ -1,5 +1,7 @@
 //! Deferred draws on the `TestChain`.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use meterchain_sdk::testing::TestChain;
 use meterchain_sdk::{Name, SdkError};
 use sdk_tests::{place_bet, settle_bet};
@@ -55,21 +57,42 @@ fn limits_of_a_ticket_are_those_of_a_real_chain() {
     chain.allow_warnings();
     let receipt = chain.send_call("ann", place_bet::call(1, 16_000_001));
     assert_eq!(receipt.error_code.unwrap(), "draw_limit_exceeded");
-    for (max_fuel, expected) in [
-        (1_000, "reservation_exceeded"),
-        (100_000, "forbidden_in_settlement"),
-    ] {
-        chain
-            .send_call("ann", place_bet::call(1, max_fuel))
-            .unwrap();
-        let receipt = chain.script_draws([0]).settle_ticket::<Settlement>();
-        assert_eq!(receipt.error_code.unwrap(), expected);
-    }
+    chain.send_call("ann", place_bet::call(1, 100_000)).unwrap();
+    let receipt = chain.script_draws([0]).settle_ticket::<Settlement>();
+    assert_eq!(receipt.error_code.unwrap(), "forbidden_in_settlement");
+    // The failed ticket stays pending.
+    chain
+        .script_draws([1])
+        .settle_ticket::<Settlement>()
+        .unwrap();
 }
 
 #[test]
-#[should_panic = "action `settle_bet`: the settlement failed with reservation_exceeded"]
+fn paused_contract_keeps_its_ticket_and_an_upgrade_keeps_the_pause() {
+    let mut chain = TestChain::new();
+    chain.allow_warnings();
+    chain.send_call("ann", place_bet::call(1, 100_000)).unwrap();
+    chain.set_paused("sdk-tests", true);
+    chain.deploy_module("sdk-tests", "sdk-tests.wasm");
+    assert!(catch_unwind(AssertUnwindSafe(|| chain.settle_ticket::<Settlement>())).is_err());
+    chain.set_paused("sdk-tests", false);
+    chain
+        .script_draws([1])
+        .settle_ticket::<Settlement>()
+        .unwrap();
+}
+
+#[test]
+#[should_panic = "action `settle_bet`: the settlement failed with forbidden_in_settlement"]
 fn failed_settlement_fails_its_test() {
+    let mut chain = TestChain::new();
+    chain.send_call("ann", place_bet::call(1, 100_000)).unwrap();
+    let _ = chain.script_draws([0]).settle_ticket::<Settlement>();
+}
+
+#[test]
+#[should_panic = "fuel, but max_fuel is 1000"]
+fn settlement_beyond_its_max_fuel_fails_its_test() {
     let mut chain = TestChain::new();
     chain.send_call("ann", place_bet::call(1, 1_000)).unwrap();
     let _ = chain.settle_ticket::<Settlement>();

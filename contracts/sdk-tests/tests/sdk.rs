@@ -230,3 +230,22 @@ fn stack_overflow_is_explained() {
         .send_call("alice", fill_stack::call())
         .unwrap();
 }
+
+#[test]
+fn error_and_event_of_another_project_are_not_this_ones() {
+    let other_path = concat!(env!("CARGO_TARGET_TMPDIR"), "/bank.wasm");
+    std::fs::copy("sdk-tests.wasm", other_path).unwrap();
+    let mut chain = TestChain::new();
+    chain.deploy_module("copy", "sdk-tests.wasm");
+    chain.deploy_module("bank", other_path);
+    for (contract, is_own) in [("sdk-tests", true), ("copy", true), ("bank", false)] {
+        chain.select_contract(contract);
+        let receipt = chain.send_call("alice", reveal_prize::call());
+        assert_eq!(receipt.abort_contract, Some(Name::new(contract)));
+        assert_eq!(receipt.has_error(Error::NoTicket), is_own);
+        let receipt = chain.send_call("alice", settle_bet::call(1));
+        assert!(receipt.has_error(SdkError::NotSettlement));
+        let receipt = chain.send_call("alice", emit_ping::call());
+        assert_eq!(receipt.get_events::<Ping>().len(), usize::from(is_own));
+    }
+}

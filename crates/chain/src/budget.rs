@@ -3,6 +3,7 @@
 
 use meterchain_types::{BlockEntry, Outcome, ResourceCost, Rules, TransactionId};
 
+use crate::ticket_queue::needs_postponement;
 use crate::{ChainState, InvalidBlock};
 
 /// A rejection is large if it exceeds the rejections' share divided by this.
@@ -134,10 +135,23 @@ impl Budget {
                 ..self
             });
         }
+        // The attempt before a postponement can have used the last cold key.
+        if entry.transaction.is_sponsored_draw_entry() && !entry.transaction.is_settlement() {
+            let budget = Self {
+                cold_keys: 1,
+                ..self
+            }
+            .subtract_cost(id, cost)?;
+            return Ok(Self {
+                cold_keys: self.cold_keys,
+                ..budget
+            });
+        }
         let budget = self.subtract_cost(id, cost)?;
         match entry.receipt.outcome() {
-            Outcome::Rejected => budget.subtract_rejection(id, cost),
-            Outcome::Executed | Outcome::Failed => Ok(budget),
+            // The commit or the postponement pays for a rejected settlement.
+            Outcome::Rejected if !needs_postponement(entry) => budget.subtract_rejection(id, cost),
+            _ => Ok(budget),
         }
     }
 }

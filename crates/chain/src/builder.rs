@@ -166,7 +166,12 @@ impl Batch for RecordedBatch {
         let clock = &*self.config.get_clocks().cpu;
         match transaction.options.draw {
             // A settlement that every leader abandoned would block its contract's later ones.
-            Some(_) => watchdog.start_stopwatch(clock),
+            Some(_) if transaction.is_settlement() => watchdog.start_stopwatch(clock),
+            // Not even a nullified view may leave a rejected settlement without its postponement.
+            Some(_) => {
+                watchdog.set_mandatory(u64::MAX);
+                watchdog.start_stopwatch(clock);
+            }
             None => watchdog.start_timer(clock, parameters, trial),
         }
         let mut source = watchdog.supervise_source(source);
@@ -263,6 +268,8 @@ pub struct BlockBuilder {
     is_full: bool,
     /// Whether the current batch holds the builder's own entries of format 4.
     accepts_draw_entries: bool,
+    /// The most settlements in the next batch.
+    settlement_batch_length: usize,
 }
 
 impl BlockBuilder {
@@ -308,6 +315,7 @@ impl BlockBuilder {
             scheduled_run: None,
             is_full: false,
             accepts_draw_entries: false,
+            settlement_batch_length: tickets::BATCH_LENGTH,
         })
     }
 
@@ -397,7 +405,10 @@ impl BlockBuilder {
         let mut executor = Executor::new(&self.block.shared, batch);
         let mut end_index = None;
         for (index, transaction) in transactions.iter().enumerate() {
-            if self.is_full && self.scheduled_run.is_none() {
+            // A rejected settlement ends its batch, and the next one is its postponement.
+            let is_postponement_due = self.block.tickets.get_postponement().is_some();
+            let is_mandatory = self.scheduled_run.is_some() || is_postponement_due && index == 0;
+            if (self.is_full || is_postponement_due) && !is_mandatory {
                 break;
             }
             let latest_cost = runs.last().map_or(RunCost::default(), |run| run.cost);
@@ -412,7 +423,9 @@ impl BlockBuilder {
             if self.block.check_duplicate(transaction.id()).is_err() {
                 continue;
             }
-            if transaction.options.draw.is_some() && !self.is_next_draw_entry(transaction)? {
+            if transaction.options.draw.is_some()
+                && !self.is_next_draw_entry(transaction, executor.get_state(index))?
+            {
                 runs.push(RunReport {
                     index,
                     status: RunStatus::Invalid,
@@ -493,13 +506,20 @@ impl BlockBuilder {
         output: RecordedOutput,
         run_cost: RunCost,
     ) -> Result<RunStatus, LocalFault> {
-        let required = output.required_cost;
         let entry = BlockEntry {
             transaction: transaction.clone(),
             receipt: output.receipt,
         };
         let (id, budget) = (transaction.id(), self.block.budget);
-        if entry.receipt.outcome() == Outcome::Rejected && self.scheduled_run.is_none() {
+        let required = match transaction.options.draw {
+            Some(_) => tickets::compute_required_cost(&entry),
+            None => output.required_cost,
+        };
+        if transaction.is_settlement() && self.hold_settlement(&entry, run_cost)? {
+            return Ok(RunStatus::Abandoned(AbandonReason::Upgrade));
+        }
+        let is_paid = self.scheduled_run.is_some() || transaction.is_sponsored_draw_entry();
+        if entry.receipt.outcome() == Outcome::Rejected && !is_paid {
             let (shared, cost) = (&self.block.shared, ResourceCost::of_entry(&entry));
             if !budget.admits_rejection(shared.rules, id, cost) {
                 (shared.chain.omitted_rejections).record_cost(id, cost, shared.context.slot);
@@ -509,6 +529,9 @@ impl BlockBuilder {
         let result = match self.scheduled_run {
             Some(run) if run.is_excessive(&entry, budget) => return Ok(RunStatus::DidNotFit),
             Some(_) => budget.subtract_entry(&entry),
+            None if self.block.tickets.get_postponement().is_some() => {
+                budget.subtract_entry(&entry)
+            }
             None => {
                 (budget.subtract_cost(id, required)).and_then(|_| budget.subtract_entry(&entry))
             }

@@ -11,7 +11,7 @@ use meterchain_crypto::TransactionVerifier;
 use meterchain_platform::{CpuClock, SystemClock, WallClock, WorkerPool};
 use meterchain_state::StateReader;
 use meterchain_types::{
-    Block, BlockEntry, Hash, Incarnation, Lineage, LocalFault, Refusal, SignedTransaction,
+    Block, BlockEntry, Hash, Incarnation, Lineage, LocalFault, Name, Refusal, SignedTransaction,
     get_slot, state_key,
 };
 use meterchain_vm::{CodeUse, Engine, MAX_PREFETCH_BYTES, MAX_PREFETCH_COUNT};
@@ -36,6 +36,8 @@ pub struct Chain {
     pub(crate) key_predictor: Arc<Mutex<Arc<KeyPredictor>>>,
     pub(crate) omitted_rejections: OmittedRejections,
     pub(crate) stopped_runs: StoppedRuns,
+    /// The slot until which this node, as a leader, leaves out the settlements of each contract.
+    pub(crate) settlement_resume_slots: Arc<Mutex<std::collections::BTreeMap<Name, u64>>>,
     pub(crate) start_slot: Arc<AtomicU64>,
     /// Set until the node has caught up. It selects only the code to compile, so it reaches no verdict.
     catch_up_clock: Arc<Mutex<Option<Arc<dyn WallClock>>>>,
@@ -78,6 +80,7 @@ impl Chain {
             latest_key_count: Arc::default(),
             omitted_rejections: OmittedRejections::default(),
             stopped_runs: StoppedRuns::default(),
+            settlement_resume_slots: Arc::default(),
             start_slot: Arc::default(),
             catch_up_clock: Arc::default(),
             replay_meter: None,

@@ -68,6 +68,8 @@ pub enum InvalidBlock {
         recorded: String,
         expected: String,
     },
+    #[error("the rejected settlement {id} is not followed by its postponement")]
+    MissingPostponement { id: TransactionId },
     #[error("transaction {id} is not the scheduled call that is due at its position")]
     UnexpectedScheduledCall { id: TransactionId },
     #[error(
@@ -93,7 +95,9 @@ impl InvalidBlock {
             Self::InvalidSeedProof { .. } | Self::WrongDraw { .. } => "R8",
             Self::LimitExceeded { .. } => "R11",
             Self::CommitmentMismatch { .. } => "R12",
-            Self::UnexpectedDrawEntry { .. } | Self::InvalidTicketSeed { .. } => "R14",
+            Self::UnexpectedDrawEntry { .. }
+            | Self::InvalidTicketSeed { .. }
+            | Self::MissingPostponement { .. } => "R14",
             Self::UnexpectedScheduledCall { .. } | Self::MissingScheduledCall { .. } => "R13",
         }
     }

@@ -23,7 +23,7 @@ use crate::budget::Budget;
 use crate::commit_log::WriteCounts;
 use crate::error::find_differing_field;
 use crate::execution::Environment;
-use crate::execution::check_draw_entry;
+use crate::execution::{check_draw_entry, has_allowance};
 use crate::key_holders::backfill_key_index;
 use crate::scheduled::DueCalls;
 use crate::ticket_queue::TicketQueue;
@@ -63,6 +63,16 @@ impl SharedBlock {
             reader,
             ..self.get_state()
         }
+    }
+
+    /// Returns whether `contract` can pay for a retry of a ticket in `state`, which is that of a turn.
+    pub fn has_allowance(
+        &self,
+        state: BlockState<'_>,
+        contract: &Name,
+    ) -> Result<bool, LocalFault> {
+        self.writes.flush_sums();
+        has_allowance(&state, contract, self.context.slot)
     }
 
     /// Returns the first of `count` positions that follow all earlier ones.
@@ -237,7 +247,7 @@ impl OpenBlock {
             parent_min_due_slot,
             ids: IndexSet::with_capacity_and_hasher(expected_entry_count, RandomState::new()),
             hasher: BodyHasher::new(rules),
-            tickets: TicketQueue::new(parent, slot),
+            tickets: TicketQueue::new(parent, rules, slot),
             base_state,
             fold_job: None,
             folded_length: 0,

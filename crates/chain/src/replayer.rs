@@ -127,9 +127,12 @@ impl BlockReplayer {
                 DueCalls::check_entry(&mut self.block.due_calls, &state, Some(entry))?;
             }
             self.block.check_duplicate(entry.transaction.id())?;
+            (self.block.tickets).check_postponement(Some(&entry.transaction))?;
             if entry.transaction.options.draw.is_some() {
-                let (tickets, chain_id) = (&mut self.block.tickets, self.block.shared.chain.id);
-                tickets.check_entry(&chain_id, &entry.transaction)?;
+                let (shared, transaction) = (&self.block.shared, &entry.transaction);
+                (self.block.tickets).check_entry(&shared.chain.id, transaction, || {
+                    shared.has_allowance(executor.get_state(index), &transaction.contract)
+                })?;
             }
             self.block.budget = self.block.budget.subtract_entry(entry)?;
             if is_cancelled() {
@@ -191,6 +194,7 @@ impl BlockReplayer {
         check_incarnation(header, self.block.shared.incarnation)?;
         let state = self.block.shared.get_state();
         DueCalls::check_entry(&mut self.block.due_calls, &state, None)?;
+        self.block.tickets.check_postponement(None)?;
         let (block, chunks) = (self.block, self.chunks);
         let workers = block.shared.chain.workers.clone();
         let seed_check = SeedCheck {

@@ -11,11 +11,12 @@ use meterchain_crypto::verify_threshold_signature;
 use meterchain_state::{State, StateReader, WriteSet};
 use meterchain_types::state_key::TICKET_PREFIX;
 use meterchain_types::{
-    BlockEntry, DrawKeys, DrawTerms, EpochConfig, Hash, LocalFault, Name, SignedTransaction,
-    SystemAction, ThresholdSignature, Ticket, Transaction, compute_producers_hash, encode,
-    state_key,
+    BlockEntry, DrawKeys, DrawTerms, EpochConfig, FailedTicket, Hash, LocalFault, Name, Outcome,
+    Rules, SignedTransaction, SystemAction, ThresholdSignature, Ticket, Transaction, Version,
+    compute_producers_hash, encode, state_key,
 };
 
+use crate::failed_tickets::{FAILED_TAG, FailedTickets, scan_failed_tickets};
 use crate::records::{decode_record, read_record};
 use crate::{BlockError, ChainState, InvalidBlock};
 
@@ -63,13 +64,75 @@ struct Page {
     is_changed: bool,
 }
 
+/// A ticket that is not settled.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PendingTicket {
+    /// It waits for its first attempt.
+    Queued(Ticket),
+    /// It waits for a retry.
+    Failed(FailedTicket),
+}
+
+/// The callers follow the tickets, unless none has one.
+fn encode_page(tickets: &[Ticket]) -> Bytes {
+    let callers = Vec::from_iter(tickets.iter().map(|ticket| ticket.caller));
+    match callers.iter().any(Option::is_some) {
+        true => encode(&(tickets, callers)).into(),
+        false => encode(tickets).into(),
+    }
+}
+
+fn decode_page(key: &[u8], value: &[u8]) -> Result<Vec<Ticket>, LocalFault> {
+    decode_record(key, value).or_else(|_| {
+        let (tickets, callers): (Vec<Ticket>, Vec<Option<Name>>) = decode_record(key, value)?;
+        let pairs = tickets.into_iter().zip(callers);
+        Ok(Vec::from_iter(
+            pairs.map(|(ticket, caller)| Ticket { caller, ..ticket }),
+        ))
+    })
+}
+
+/// Returns up to a page of the pending tickets of `contract` that follow the key `cursor`,
+/// and the cursor of the next call if there can be more. The queued ones come first.
+pub fn list_contract_tickets(
+    state: &impl StateReader,
+    contract: &Name,
+    cursor: Option<&[u8]>,
+) -> Result<(Vec<PendingTicket>, Option<Bytes>), LocalFault> {
+    let (prefix, mut tickets) = (encode(&(TICKET_PREFIX, PAGE_TAG, contract)), Vec::new());
+    if cursor.is_none_or(|cursor| cursor.starts_with(&prefix))
+        && let Some((key, value)) = state.scan(&prefix, cursor, 1)?.pop()
+    {
+        tickets.extend(
+            decode_page(&key, &value)?
+                .into_iter()
+                .map(PendingTicket::Queued),
+        );
+        return Ok((tickets, Some(key)));
+    }
+    let cursor = cursor.filter(|cursor| !cursor.starts_with(&prefix));
+    let records = scan_failed_tickets(state, contract, cursor, PAGE_LENGTH)?;
+    let next_cursor =
+        (records.last().filter(|_| records.len() == PAGE_LENGTH)).map(|(key, _)| key.clone());
+    tickets.extend(
+        records
+            .into_iter()
+            .map(|(_, failed)| PendingTicket::Failed(failed)),
+    );
+    Ok((tickets, next_cursor))
+}
+
 fn create_height_key(tag: u8, height: u64) -> Bytes {
     encode(&(TICKET_PREFIX, tag, height.to_be_bytes())).into()
 }
 
-fn decode_page_key(key: &[u8]) -> Result<(Name, u64), LocalFault> {
-    let (_, contract, height, _): ([u8; 2], Name, [u8; 8], [u8; 4]) = decode_record(key, key)?;
-    Ok((contract, u64::from_be_bytes(height)))
+/// Returns the contract in `key`, and the height of its page or the due slot of its failed ticket.
+fn decode_position(key: &[u8]) -> Result<(Name, u64), LocalFault> {
+    let (_, contract, position) =
+        <([u8; 2], Name, [u8; 8])>::deserialize(&mut &*key).map_err(|_| {
+            LocalFault::Corruption(format!("ticket key {} does not decode", key.escape_ascii()))
+        })?;
+    Ok((contract, u64::from_be_bytes(position)))
 }
 
 fn decode_requests(records: Vec<(Bytes, Bytes)>) -> Result<Vec<SeedRequest>, LocalFault> {
@@ -100,13 +163,19 @@ impl ChainState {
         Ok(requests)
     }
 
-    /// Returns all tickets that are not settled, each contract's oldest first.
+    /// Returns all tickets that wait for their first attempt, each contract's oldest first.
     pub fn list_pending_tickets(&self) -> Result<Vec<Ticket>, LocalFault> {
         let mut tickets = Vec::new();
         for (key, value) in (self.state).scan(&[TICKET_PREFIX, PAGE_TAG], None, usize::MAX)? {
-            tickets.extend(decode_record::<Vec<Ticket>>(&key, &value)?);
+            tickets.extend(decode_page(&key, &value)?);
         }
         Ok(tickets)
+    }
+
+    /// Returns all tickets that wait for a retry, each contract's in the order of their retries.
+    pub fn list_failed_tickets(&self) -> Result<Vec<FailedTicket>, LocalFault> {
+        let records = (self.state).scan(&[TICKET_PREFIX, FAILED_TAG], None, usize::MAX)?;
+        (records.iter().map(|(key, value)| decode_record(key, value))).collect()
     }
 
     /// Returns the request of the block at `height`, if the next block can record its seed.
@@ -116,23 +185,38 @@ impl ChainState {
     }
 }
 
+/// Returns whether `entry` is a settlement that writes nothing, so that the next entry keeps its ticket.
+pub(crate) fn needs_postponement(entry: &BlockEntry) -> bool {
+    entry.transaction.is_settlement()
+        && entry.transaction.is_sponsored_draw_entry()
+        && entry.receipt.outcome() == Outcome::Rejected
+}
+
 /// The parent's tickets, and what one block does to them.
 pub(crate) struct TicketQueue {
     parent: ChainState,
+    rules: &'static Rules,
     slot: u64,
     /// The seeds that the block has recorded or looked up. `None` is one that does not exist yet.
     seeds: BTreeMap<u64, Option<RecordedSeed>>,
     /// The page with the next ticket of each contract that the block has looked up.
     pages: BTreeMap<Name, Page>,
+    /// The failed tickets of the same contracts.
+    failed: BTreeMap<Name, FailedTickets>,
+    /// The latest entry, if it is a rejected attempt. Its postponement applies it.
+    rejected_attempt: Option<BlockEntry>,
     committed: BTreeMap<Name, Vec<Ticket>>,
     writes: WriteSet,
 }
 
 impl TicketQueue {
-    pub fn new(parent: &ChainState, slot: u64) -> Self {
+    pub fn new(parent: &ChainState, rules: &'static Rules, slot: u64) -> Self {
         Self {
             parent: parent.clone(),
+            rules,
             slot,
+            failed: BTreeMap::new(),
+            rejected_attempt: None,
             seeds: BTreeMap::new(),
             pages: BTreeMap::new(),
             committed: BTreeMap::new(),
@@ -140,16 +224,22 @@ impl TicketQueue {
         }
     }
 
-    /// Returns the contracts that have tickets from earlier blocks.
+    /// Returns the contracts that have a ticket from an earlier block whose attempt is due.
     pub fn list_contracts(&self) -> Result<Vec<Name>, LocalFault> {
-        let (mut contracts, mut cursor) = (Vec::new(), None::<Vec<u8>>);
-        let scan =
-            |cursor: Option<&[u8]>| (self.parent.state).scan(&[TICKET_PREFIX, PAGE_TAG], cursor, 1);
-        while let Some((key, _)) = scan(cursor.as_deref())?.pop() {
-            let (contract, _) = decode_page_key(&key)?;
-            contracts.push(contract);
-            cursor = Some(encode(&(TICKET_PREFIX, PAGE_TAG, contract, u64::MAX)));
+        let mut contracts = Vec::new();
+        for tag in [PAGE_TAG, FAILED_TAG] {
+            let mut cursor = None::<Vec<u8>>;
+            while let Some((key, _)) = (self.parent.state)
+                .scan(&[TICKET_PREFIX, tag], cursor.as_deref(), 1)?
+                .pop()
+            {
+                let (contract, position) = decode_position(&key)?;
+                contracts.extend((tag == PAGE_TAG || position <= self.slot).then_some(contract));
+                cursor = Some(encode(&(TICKET_PREFIX, tag, contract, u64::MAX)));
+            }
         }
+        contracts.sort_by_cached_key(encode);
+        contracts.dedup();
         Ok(contracts)
     }
 
@@ -162,35 +252,87 @@ impl TicketQueue {
         Ok(seed)
     }
 
-    /// Returns the settlements of the next tickets of `contract` that have their seed: at most
-    /// `limit`, and at least one if there is any.
-    pub fn list_settlements(
-        &mut self,
-        contract: Name,
-        limit: usize,
-    ) -> Result<Vec<Transaction>, LocalFault> {
+    /// Makes `pages` hold the next ticket of `contract`, if it has one.
+    fn load_page(&mut self, contract: Name) -> Result<(), LocalFault> {
         let page = self.pages.get(&contract);
         if page.is_none_or(|page| page.tickets.is_empty()) {
             let prefix = encode(&(TICKET_PREFIX, PAGE_TAG, contract));
             let cursor = page.map(|page| &page.key[..]);
-            let Some((key, value)) = self.parent.state.scan(&prefix, cursor, 1)?.pop() else {
-                return Ok(Vec::new());
-            };
-            let page = Page {
-                height: decode_page_key(&key)?.1,
-                tickets: decode_record(&key, &value)?,
-                key,
-                is_changed: false,
-            };
-            self.pages.insert(contract, page);
+            if let Some((key, value)) = self.parent.state.scan(&prefix, cursor, 1)?.pop() {
+                let page = Page {
+                    height: decode_position(&key)?.1,
+                    tickets: decode_page(&key, &value)?.into(),
+                    key,
+                    is_changed: false,
+                };
+                self.pages.insert(contract, page);
+            }
         }
-        let Some(RecordedSeed { seed, .. }) = self.load_seed(self.pages[&contract].height)? else {
+        Ok(())
+    }
+
+    /// Returns the next settlements of `contract` that are possible now: at most `limit`, and at least one
+    /// if there is any. A retry precedes the tickets that were committed from its due slot on, but waits
+    /// unless the contract `has_allowance`.
+    pub fn list_settlements(
+        &mut self,
+        contract: Name,
+        limit: usize,
+        has_allowance: impl FnOnce() -> Result<bool, LocalFault>,
+    ) -> Result<Vec<Transaction>, LocalFault> {
+        let (rules, slot) = (self.rules, self.slot);
+        self.load_page(contract)?;
+        if rules.has_sponsored_settlements && !self.failed.contains_key(&contract) {
+            (self.failed).insert(contract, FailedTickets::load(&self.parent.state, contract)?);
+        }
+        let page = (self.pages.get(&contract)).filter(|page| !page.tickets.is_empty());
+        let next_slot = page.map_or(slot, |page| page.tickets[0].get_commit_slot());
+        if let Some(failed) = self
+            .failed
+            .get(&contract)
+            .and_then(FailedTickets::get_first)
+            && failed.due_slot <= next_slot
+            && has_allowance()?
+        {
+            let retry =
+                (failed.ticket).create_settlement(rules, slot, failed.seed, failed.attempt_count);
+            return Ok(vec![retry]);
+        }
+        let Some(height) = page.map(|page| page.height) else {
+            return Ok(Vec::new());
+        };
+        let Some(RecordedSeed { seed, .. }) = self.load_seed(height)? else {
             return Ok(Vec::new());
         };
         let tickets = self.pages[&contract].tickets.iter().take(limit);
-        Ok(Vec::from_iter(
-            tickets.map(|ticket| ticket.create_settlement(self.slot, seed)),
+        Ok(Vec::from_iter(tickets.map(|ticket| {
+            ticket.create_settlement(rules, slot, seed, 0)
+        })))
+    }
+
+    /// Returns the entry that must be the block's next, if its latest is a rejected attempt.
+    pub fn get_postponement(&self) -> Option<Transaction> {
+        let BlockEntry {
+            transaction,
+            receipt,
+        } = self.rejected_attempt.as_ref()?;
+        Some(DrawTerms::create_postponement(
+            transaction.contract,
+            transaction.id(),
+            receipt.resource_us,
+            self.slot,
         ))
+    }
+
+    /// Fails if the block's latest entry needs a postponement, and `next` is not that.
+    pub fn check_postponement(&self, next: Option<&Transaction>) -> Result<(), InvalidBlock> {
+        match &self.rejected_attempt {
+            Some(attempt) if self.get_postponement().as_ref() != next => {
+                let id = attempt.transaction.id();
+                Err(InvalidBlock::MissingPostponement { id })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns the request that `transaction` answers, and the signature, if it records a new seed.
@@ -209,23 +351,31 @@ impl TicketQueue {
         Ok(request.map(|request| (request, signature)))
     }
 
-    /// Returns whether `transaction`, of format 4, records a requested seed or settles its contract's
-    /// oldest ticket. It does not verify the seed.
-    pub fn is_next_entry(&mut self, transaction: &Transaction) -> Result<bool, LocalFault> {
-        Ok(match transaction.contract {
-            Name::SYSTEM => self.find_request(transaction)?.is_some(),
-            contract => self.list_settlements(contract, 1)?.first() == Some(transaction),
+    /// Returns whether `transaction`, of format 4 or 5, records a requested seed, is its contract's next
+    /// settlement, or postpones the previous one. It does not verify the seed.
+    pub fn is_next_entry(
+        &mut self,
+        transaction: &Transaction,
+        has_allowance: impl FnOnce() -> Result<bool, LocalFault>,
+    ) -> Result<bool, LocalFault> {
+        Ok(match (self.get_postponement(), transaction.contract) {
+            (Some(postponement), _) => postponement == *transaction,
+            (None, Name::SYSTEM) => self.find_request(transaction)?.is_some(),
+            (None, contract) => {
+                self.list_settlements(contract, 1, has_allowance)?.first() == Some(transaction)
+            }
         })
     }
 
-    /// R14: "Each entry of format 4 records a requested seed whose signature verifies, or settles its
-    /// contract's oldest ticket with that ticket's seed."
+    /// R14: "Each entry of format 4 or 5 records a requested seed whose signature verifies, is its
+    /// contract's next settlement, or postpones the rejected one before it."
     pub fn check_entry(
         &mut self,
         chain_id: &Hash,
         transaction: &SignedTransaction,
+        has_allowance: impl FnOnce() -> Result<bool, LocalFault>,
     ) -> Result<(), BlockError> {
-        if !self.is_next_entry(transaction)? {
+        if !self.is_next_entry(transaction, has_allowance)? {
             let id = transaction.id();
             return Err(InvalidBlock::UnexpectedDrawEntry { id }.into());
         }
@@ -241,8 +391,7 @@ impl TicketQueue {
         Ok(())
     }
 
-    /// Applies `entry`, which has passed [`Self::is_next_entry`] if it has format 4. A settlement uses its ticket up,
-    /// whatever its outcome.
+    /// Applies `entry`, which has passed [`Self::is_next_entry`] if it has format 4 or 5.
     pub fn append_entry(&mut self, entry: &BlockEntry) -> Result<(), LocalFault> {
         for ticket in entry.receipt.events.iter().filter_map(Ticket::from_event) {
             self.committed
@@ -254,19 +403,71 @@ impl TicketQueue {
         let Some(terms) = &transaction.options.draw else {
             return Ok(());
         };
-        if let Some(page) = self.pages.get_mut(&transaction.contract) {
-            page.tickets.pop_front();
-            page.is_changed = true;
-            let height = page.height;
-            if page.tickets.is_empty() {
-                self.writes.insert(page.key.clone(), None);
-                if let Some(RecordedSeed { page_count, .. }) = self.load_seed(height)? {
-                    self.write_seed(height, terms.seed, page_count.saturating_sub(1));
-                }
+        if let Some(attempt) = self.rejected_attempt.take() {
+            self.apply_attempt(&attempt)?;
+        } else if !transaction.is_settlement() {
+            if let Some((request, _)) = self.find_request(transaction)? {
+                (self.writes).insert(create_height_key(REQUEST_TAG, request.height), None);
+                self.write_seed(request.height, terms.seed, request.page_count);
             }
-        } else if let Some((request, _)) = self.find_request(transaction)? {
-            (self.writes).insert(create_height_key(REQUEST_TAG, request.height), None);
-            self.write_seed(request.height, terms.seed, request.page_count);
+        } else if needs_postponement(entry) {
+            self.rejected_attempt = Some(entry.clone());
+        } else {
+            self.apply_attempt(entry)?;
+        }
+        Ok(())
+    }
+
+    /// Removes the first ticket of the loaded page of `contract`, which has `seed`.
+    fn pop_ticket(&mut self, contract: &Name, seed: Hash) -> Result<Option<Ticket>, LocalFault> {
+        let Some(page) = self.pages.get_mut(contract) else {
+            return Ok(None);
+        };
+        let (ticket, height) = (page.tickets.pop_front(), page.height);
+        page.is_changed = true;
+        if page.tickets.is_empty() {
+            self.writes.insert(page.key.clone(), None);
+            if let Some(RecordedSeed { page_count, .. }) = self.load_seed(height)? {
+                self.write_seed(height, seed, page_count.saturating_sub(1));
+            }
+        }
+        Ok(ticket)
+    }
+
+    /// Removes the ticket of the settlement `attempt`, or keeps it for a retry if that has failed.
+    /// Version 5 removes it in any case.
+    fn apply_attempt(&mut self, attempt: &BlockEntry) -> Result<(), LocalFault> {
+        let (transaction, contract) = (&attempt.transaction, attempt.transaction.contract);
+        let (Some(terms), Some(rules)) = (&transaction.options.draw, &self.rules.scheduled_calls)
+        else {
+            return Ok(());
+        };
+        let removed = match self
+            .failed
+            .get_mut(&contract)
+            .filter(|_| terms.attempt_index > 0)
+        {
+            Some(failed) => (failed.pop_first(rules, &self.parent.state)?)
+                .map(|failed| (failed.due_slot, failed.ticket)),
+            None => (self.pop_ticket(&contract, terms.seed)?)
+                .map(|ticket| (ticket.get_commit_slot(), ticket)),
+        };
+        if let (Some((due_slot, ticket)), Some(error_code), Some(failed)) = (
+            removed,
+            attempt.receipt.error_code,
+            self.failed.get_mut(&contract),
+        ) {
+            let attempt_count = terms.attempt_index.saturating_add(1);
+            let failed_ticket = FailedTicket {
+                version: Version,
+                ticket,
+                seed: terms.seed,
+                due_slot: due_slot.saturating_add(rules.compute_retry_delay_slots(attempt_count)),
+                attempt_count,
+                transaction_id: transaction.id(),
+                error_code,
+            };
+            failed.insert(rules, failed_ticket);
         }
         Ok(())
     }
@@ -295,10 +496,14 @@ impl TicketQueue {
         block_seed: Hash,
         next_epoch: &mut Option<EpochConfig>,
     ) -> Result<WriteSet, LocalFault> {
-        for page in self.pages.values() {
+        for page in self.pages.values_mut() {
             if page.is_changed && !page.tickets.is_empty() {
-                (self.writes).insert(page.key.clone(), Some(encode(&page.tickets).into()));
+                let value = encode_page(page.tickets.make_contiguous());
+                self.writes.insert(page.key.clone(), Some(value));
             }
+        }
+        for failed in std::mem::take(&mut self.failed).into_values() {
+            failed.finish_block(state, &mut self.writes)?;
         }
         let latest = state.scan_reverse(&[TICKET_PREFIX, REQUEST_TAG], None, 1)?;
         let latest = decode_requests(latest)?.pop();
@@ -336,7 +541,7 @@ impl TicketQueue {
             for (page, index) in tickets.chunks(PAGE_LENGTH).zip(0..=u32::MAX) {
                 let position = (height.to_be_bytes(), index.to_be_bytes());
                 let key = encode(&(TICKET_PREFIX, PAGE_TAG, contract, position));
-                self.writes.insert(key.into(), Some(encode(page).into()));
+                self.writes.insert(key.into(), Some(encode_page(page)));
                 page_count = page_count.saturating_add(1);
             }
         }

@@ -92,8 +92,15 @@ fn print_outcome(
 }
 
 fn check_settlements(receipt: &Value, settlements: &[Value]) -> anyhow::Result<()> {
-    if let Some(error) = settlements.iter().find_map(describe_error) {
-        bail!("the transaction executed, but a settlement ended with {error}");
+    if let Some((error, receipt)) =
+        (settlements.iter()).find_map(|receipt| Some((describe_error(receipt)?, receipt)))
+    {
+        // Only a settlement that the chain repeats has a sponsor.
+        let effect = match receipt["sponsor"].is_null() {
+            true => "",
+            false => "; its ticket stays pending, and the chain retries it",
+        };
+        bail!("the transaction executed, but a settlement ended with {error}{effect}");
     }
     match list_ticket_ids(receipt).get(settlements.len()) {
         Some(id) => bail!(

@@ -19,7 +19,9 @@ pub use backoff::Backoff;
 pub use client::{ATTEMPTS_PER_URL, Client, DEFAULT_LIFETIME_SLOTS};
 pub use consistency::select_transaction_incarnation;
 pub use error::ClientError;
-pub use meterchain_models::{CallInfo, CallReceipt, OwedCall, ScheduledCall, ScheduledCallPage};
+pub use meterchain_models::{
+    CallInfo, CallReceipt, OwedCall, PendingTicket, ScheduledCall, ScheduledCallPage,
+};
 pub use meterchain_models::{RowUpdate, SubscribeRowsRequest};
 pub use models::{
     AccountInfo, AccountTotals, ActionTotal, ApiError, ChainInfo, ContractInfo, CpuUsage,

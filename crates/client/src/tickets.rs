@@ -1,6 +1,7 @@
 //! The settlements of deferred draws.
 
-use meterchain_types::TransactionId;
+use meterchain_models::{PendingTicket, TicketPage};
+use meterchain_types::{Name, TransactionId};
 use serde_json::Value;
 
 use crate::{Client, ClientError, TransactionResult};
@@ -16,7 +17,24 @@ pub fn list_ticket_ids(receipt: &Value) -> Vec<TransactionId> {
 }
 
 impl Client {
-    /// Returns the receipt of the settlement of the final ticket `id`, however long that takes.
+    /// Returns the tickets of `contract` whose settlements have not executed yet.
+    pub async fn list_pending_tickets(
+        &self,
+        contract: Name,
+    ) -> Result<Vec<PendingTicket>, ClientError> {
+        let (mut tickets, mut query) = (Vec::new(), String::new());
+        loop {
+            let path = format!("/v1/contracts/{contract}/tickets{query}");
+            let page: TicketPage = self.get_json(&path).await?;
+            tickets.extend(page.tickets);
+            match page.next_cursor {
+                Some(cursor) => query = format!("?cursor={cursor}"),
+                None => return Ok(tickets),
+            }
+        }
+    }
+
+    /// Returns the receipt of the first attempt to settle the final ticket `id`, however long that takes.
     pub async fn wait_for_settlement(&self, mut id: TransactionId) -> Result<Value, ClientError> {
         loop {
             let path = format!("/v1/transactions/{id}?wait=final&timeout_ms={WAIT_MS}");

@@ -256,6 +256,7 @@ mod tests {
             action: "settle".parse().unwrap(),
             args: Vec::new(),
             max_fuel: 1,
+            caller: None,
         };
         let (caller, callee) = (create_ticket("caller"), create_ticket("callee"));
         let receipt = Receipt {
@@ -264,7 +265,7 @@ mod tests {
         };
         let entry = BlockEntry {
             transaction: SignedTransaction::new(
-                caller.create_settlement(0, Hash::ZERO),
+                caller.create_settlement(meterchain_types::Rules::LATEST, 0, Hash::ZERO, 0),
                 Vec::new(),
             ),
             receipt: receipt.into(),

@@ -102,6 +102,22 @@ pub enum BlockLimit {
     Budget,
 }
 
+/// Returns the part of a block's budgets that is available `time_until_seal` before its seal.
+fn compute_released_share(time_until_seal: Duration) -> f64 {
+    1.0 - MAX_WITHHELD_SHARE * time_until_seal.div_duration_f64(SLOT).min(1.0)
+}
+
+/// The fractions of a block's fuel, bytes, written keys and cold keys that one kind of entry has taken.
+#[derive(Clone, Copy, Default)]
+pub struct UsedShares([f64; 4]);
+
+impl UsedShares {
+    /// Returns whether any of them is above half of what is available `time_until_seal` before the seal.
+    pub fn is_above_half(self, time_until_seal: Duration) -> bool {
+        (self.0.iter()).any(|share| *share > compute_released_share(time_until_seal) / 2.0)
+    }
+}
+
 /// The size at which a block is full, besides the validity rules' budget.
 pub struct SizeLimits {
     initial_usage: BlockUsage,
@@ -142,22 +158,41 @@ impl SizeLimits {
 
     /// Returns the largest used fraction of any of the block's budgets.
     pub fn compute_used_share(&self, usage: BlockUsage) -> f64 {
+        self.list_used_shares(usage).into_iter().fold(0.0, f64::max)
+    }
+
+    /// Returns whether a block that holds only scheduled calls at `usage` takes another optional one. The
+    /// rules give them a quarter of their own budgets, and this applies that to the disks' too.
+    pub fn admits_scheduled_call(&self, usage: BlockUsage) -> bool {
+        self.compute_used_share(usage) < 0.25
+    }
+
+    /// Returns `shares` with what the block has used between `start` and `end`.
+    pub fn add_shares(&self, shares: UsedShares, start: BlockUsage, end: BlockUsage) -> UsedShares {
+        let (start, end) = (self.list_used_shares(start), self.list_used_shares(end));
+        UsedShares(std::array::from_fn(|index| {
+            shares.0[index] + end[index] - start[index]
+        }))
+    }
+
+    fn list_used_shares(&self, usage: BlockUsage) -> [f64; 4] {
         let divide = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
         let initial = self.initial_usage;
         let byte_limit = initial.remaining_bytes.min(self.storage.byte_count);
         let used_fuel = initial.remaining_fuel - usage.remaining_fuel;
-        divide(used_fuel, initial.remaining_fuel - self.reserved_fuel)
-            .max(divide(self.get_used_bytes(usage), byte_limit))
-            .max(divide(usage.written_key_count, self.storage.key_count))
-            .max(1.0 - divide(usage.remaining_cold_keys, initial.remaining_cold_keys))
+        [
+            divide(used_fuel, initial.remaining_fuel - self.reserved_fuel),
+            divide(self.get_used_bytes(usage), byte_limit),
+            divide(usage.written_key_count, self.storage.key_count),
+            1.0 - divide(usage.remaining_cold_keys, initial.remaining_cold_keys),
+        ]
     }
 
     /// Returns whether a block at `usage` must wait for more of its budgets. They are released until
     /// the seal, because a group can fill one in a fraction of the slot, and lock out later arrivals.
     pub fn is_ahead_of_pace(&self, usage: BlockUsage, time_until_seal: Duration) -> bool {
-        let withheld_share = MAX_WITHHELD_SHARE * time_until_seal.div_duration_f64(SLOT).min(1.0);
         let seal_fuel = SEAL_FUEL.min((self.initial_usage.remaining_fuel - self.reserved_fuel) / 4);
-        self.compute_used_share(usage) > 1.0 - withheld_share
+        self.compute_used_share(usage) > compute_released_share(time_until_seal)
             || !time_until_seal.is_zero() && usage.remaining_fuel < self.reserved_fuel + seal_fuel
     }
 
@@ -262,6 +297,38 @@ mod tests {
         let limits = SizeLimits::new(create_usage(0));
         assert!(limits.is_ahead_of_pace(create_usage(500_000), SLOT));
         assert!(!limits.is_ahead_of_pace(create_usage(500_000), SLOT / 2));
+    }
+
+    /// Returns the limits of a block whose disks take 1,000 keys, and its usage after `key_count` of them.
+    fn create_storage_limits() -> (SizeLimits, impl Fn(u64) -> BlockUsage) {
+        let create_usage = |key_count| BlockUsage {
+            remaining_fuel: 1 << 30,
+            remaining_bytes: 1 << 30,
+            remaining_cold_keys: 1 << 30,
+            written_key_count: key_count,
+            unhashed_write_count: 0,
+        };
+        let mut limits = SizeLimits::new(create_usage(0));
+        limits.storage.key_count = 1_000;
+        (limits, create_usage)
+    }
+
+    #[test]
+    fn optional_scheduled_calls_get_a_quarter_of_the_storage_budget() {
+        let (limits, create_usage) = create_storage_limits();
+        assert!(limits.admits_scheduled_call(create_usage(249)));
+        assert!(!limits.admits_scheduled_call(create_usage(250)));
+    }
+
+    #[test]
+    fn one_kind_of_entry_gets_half_of_each_released_budget() {
+        let (limits, create_usage) = create_storage_limits();
+        let shares = limits.add_shares(UsedShares::default(), create_usage(300), create_usage(400));
+        assert!(!shares.is_above_half(SLOT));
+        let shares = limits.add_shares(shares, create_usage(500), create_usage(600));
+        assert!(shares.is_above_half(SLOT) && !shares.is_above_half(SLOT / 2));
+        let shares = limits.add_shares(shares, create_usage(600), create_usage(910));
+        assert!(shares.is_above_half(Duration::ZERO));
     }
 
     #[test]

@@ -124,6 +124,11 @@ pub trait InputSource {
         Ok(())
     }
 
+    /// Precedes the commit of a ticket that other code could have to settle.
+    fn check_pending_upgrade(&mut self) -> Result<(), Self::Error> {
+        Ok(())
+    }
+
     /// Learns that the run settles a ticket within `max_fuel`, so that all of it follows a draw.
     fn begin_settlement(&mut self, _max_fuel: u64) -> Result<(), Self::Error> {
         Ok(())

@@ -9,7 +9,7 @@ use crate::{Checkpoint, CheckpointKind, InputSource, MeterValue, TrialLimit};
 /// A run that has drawn and taken longer is not restarted, since its block has no time for a second.
 const MAX_REPEATED_NS: u64 = 16_000_000;
 
-/// Why a run was abandoned. Only the first can follow a draw.
+/// Why a run was abandoned. Only the first can follow an immediate draw.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AbandonReason {
     /// Nobody needs the result any more.
@@ -26,6 +26,9 @@ pub enum AbandonReason {
     /// The run was about to draw after its callees had nearly used up a limit. Under rules that do
     /// not isolate draws, the rest of that limit can suffice for a win and not for a loss.
     DepletedLimit,
+    /// The run was about to commit a ticket shortly before its contract's upgrade, or it settled one
+    /// before the new code was ready.
+    Upgrade,
 }
 
 /// The resources of one run, whether it finished or not.
@@ -362,6 +365,13 @@ impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
         match self.watchdog.leader {
             Some(_) => Err(Interruption::Abandoned(AbandonReason::DepletedLimit)),
             None => Ok(()),
+        }
+    }
+
+    fn check_pending_upgrade(&mut self) -> Result<(), Self::Error> {
+        match (self.watchdog.leader, self.watchdog.mandatory_limit_ns) {
+            (Some(_), None) => Err(Interruption::Abandoned(AbandonReason::Upgrade)),
+            _ => Ok(()),
         }
     }
 

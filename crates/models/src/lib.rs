@@ -16,6 +16,7 @@ mod row_subscription;
 mod scheduled_call;
 pub mod schema;
 mod socket;
+mod ticket;
 mod transaction;
 
 pub use account::*;
@@ -29,4 +30,5 @@ pub use receipt::*;
 pub use row_subscription::*;
 pub use scheduled_call::*;
 pub use socket::*;
+pub use ticket::*;
 pub use transaction::*;

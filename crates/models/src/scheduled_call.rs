@@ -30,7 +30,7 @@ pub struct ScheduledCall {
     pub failure: Option<ScheduledCallFailure>,
 }
 
-/// The latest failed attempt of a scheduled call, which the chain will repeat.
+/// The latest failed attempt of a scheduled call or a ticket, which the chain will repeat.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ScheduledCallFailure {
     /// The number of attempts so far.

@@ -9,7 +9,9 @@ use meterchain_crypto::ThresholdScheme;
 use meterchain_metering::derive_draw;
 use meterchain_node::wire::SeedShare;
 use meterchain_testkit::derive_producer_keys;
-use meterchain_types::{Block, EpochConfig, Hash, Input, SystemAction, ThresholdSignature, Ticket};
+use meterchain_types::{
+    Block, EpochConfig, Hash, Input, SystemAction, ThresholdSignature, Ticket, TransactionId,
+};
 use tokio::sync::Notify;
 
 use crate::addresses::get_machine_name;
@@ -25,8 +27,10 @@ pub(crate) struct TicketAdversary {
     /// The seeds that it has computed and that no final block records yet, by the tickets' height.
     computed_seeds: BTreeMap<u64, BTreeSet<Hash>>,
     final_seeds: BTreeMap<u64, Hash>,
-    /// The final tickets that are not settled, with their heights.
+    /// The final tickets that have had no attempt, with their heights.
     pending_tickets: VecDeque<(u64, Ticket)>,
+    /// The height and the index of the next attempt of each failed ticket, by due slot and id.
+    retries: BTreeMap<(u64, TransactionId), (u64, u32)>,
     /// Notified for each seed that it knows before any node has reported its block as final.
     pub early_seed: Arc<Notify>,
     pub counters: crate::Counters,
@@ -103,7 +107,7 @@ impl TicketAdversary {
         }
     }
 
-    /// Checks that the final `block` settles tickets once, in order, and from the recorded seed.
+    /// Checks that the final `block` attempts tickets in order until one executes, from the recorded seed.
     pub fn apply_block(&mut self, block: &Block) {
         let mut has_tickets = false;
         for entry in block.entries.iter() {
@@ -123,14 +127,25 @@ impl TicketAdversary {
                 self.compare_seeds(height);
                 continue;
             }
-            let (height, ticket) = self.pending_tickets.pop_front().unwrap();
-            let mut draw = vec![0; 8];
-            derive_draw(&self.final_seeds[&height], &ticket.id, 0, &mut draw);
+            if !transaction.is_settlement() {
+                continue;
+            }
+            let ((due_slot, ticket_id), (height, index)) = self.take_attempt(block.header.slot);
+            let (mut draw, mut id) = (vec![0; 8], ticket_id);
+            derive_draw(&self.final_seeds[&height], &ticket_id, 0, &mut draw);
+            id.0[31] ^= u8::try_from(index).unwrap();
             assert_eq!(
                 (transaction.id(), &entry.receipt.inputs[..]),
-                (ticket.id, &[Input::Random(draw)][..]),
-                "the settlement of a ticket of block {height}"
+                (id, &[Input::Random(draw)][..]),
+                "attempt {index} of a ticket of block {height}"
             );
+            if entry.receipt.error_code.is_some() && transaction.is_sponsored_draw_entry() {
+                (self.retries).insert((due_slot + (2 << index), ticket_id), (height, index + 1));
+            }
+            if index > 0 {
+                self.add_count("retries");
+                continue;
+            }
             self.add_count("settlements");
             let delay = block.header.height - height;
             self.add_count(&format!("settled_after_{}_blocks", delay.min(5)));
@@ -145,7 +160,22 @@ impl TicketAdversary {
         }
     }
 
-    /// Returns whether each final ticket is settled, and each computed seed is final.
+    /// Removes the only attempt that can be next in `slot`, in the form of an entry of `retries`.
+    fn take_attempt(&mut self, slot: u64) -> ((u64, TransactionId), (u64, u32)) {
+        let next_slot =
+            (self.pending_tickets.front()).map_or(slot, |(_, ticket)| ticket.get_commit_slot());
+        if let Some(retry) = self
+            .retries
+            .first_entry()
+            .filter(|retry| retry.key().0 <= next_slot)
+        {
+            return retry.remove_entry();
+        }
+        let (height, ticket) = self.pending_tickets.pop_front().unwrap();
+        ((next_slot, ticket.id), (height, 0))
+    }
+
+    /// Returns whether each final ticket has had an attempt, and each computed seed is final.
     pub fn is_settled(&self) -> bool {
         self.pending_tickets.is_empty() && self.computed_seeds.is_empty()
     }

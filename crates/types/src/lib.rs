@@ -92,7 +92,7 @@ pub use slot::{
 };
 pub use system_action::SystemAction;
 pub use system_request::{AccountBase, SystemRequest};
-pub use ticket::{DrawTerms, Ticket};
+pub use ticket::{DrawTerms, FailedTicket, Ticket};
 pub use transaction::{
     AbiFingerprint, CallRef, LeadingCall, MAX_AUTHORIZATIONS, MAX_CALLS, MAX_TRANSACTION_BYTES,
     SignedTransaction, Transaction, TransactionId, TransactionOptions,

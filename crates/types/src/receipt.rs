@@ -162,6 +162,8 @@ pub enum ErrorCode {
     DrawKeysMissing,
     /// The settlement of a ticket read a clock, the height or a block's seed, or reserved fuel.
     ForbiddenInSettlement,
+    /// A scheduled call deferred a draw shortly before its contract's upgrade. It needs protocol version 6.
+    UpgradePending,
 }
 
 impl ErrorCode {

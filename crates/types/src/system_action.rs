@@ -202,6 +202,13 @@ pub enum SystemAction {
         #[serde(with = "decimal")]
         key: u64,
     },
+    /// The chain keeps a ticket whose settlement overflowed. No account can send it. It needs protocol version 6.
+    PostponeTicket {
+        /// The rejected attempt, which is the block's previous entry.
+        attempt_id: TransactionId,
+        /// What the contract pays for that attempt.
+        charge_us: u32,
+    },
 }
 
 impl SystemAction {

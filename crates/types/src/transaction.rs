@@ -25,6 +25,8 @@ const CACHE_LINE_BYTES: usize = 64;
 const FORMAT_3: u8 = 3;
 /// The format of the entries of deferred draws, which only the chain creates.
 const FORMAT_4: u8 = 4;
+/// Extends format 4 with a sponsor, a caller and the index of the attempt.
+const FORMAT_5: u8 = 5;
 
 define_byte_array!(
     /// The big-endian `expiry_slot` (8 bytes), then 24 bytes of a digest; see [`Transaction::compute_id`].
@@ -84,7 +86,8 @@ pub struct TransactionOptions {
     pub incarnation: Option<u32>,
     /// The calls that run before the transaction's own, all with its outcome. They need format 3.
     pub leading_calls: Box<[LeadingCall]>,
-    /// Selects format 4, which has none of the other options, no `max_cpu_us`, salt or signature.
+    /// Selects format 4, which has none of the other options, no `max_cpu_us`, salt or signature. With a
+    /// `sponsor`, it selects format 5.
     pub draw: Option<Box<DrawTerms>>,
 }
 
@@ -139,7 +142,13 @@ impl BorshSerialize for Transaction {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         if let Some(terms) = &self.options.draw {
             let call = (&self.sender, &self.contract, &self.action, &self.args);
-            return (FORMAT_4, call, self.expiry_slot, terms).serialize(writer);
+            let fields = (call, self.expiry_slot, terms);
+            return match self.options.sponsor {
+                None => (FORMAT_4, fields).serialize(writer),
+                Some(sponsor) => {
+                    (FORMAT_5, fields, sponsor, terms.caller, terms.attempt_index).serialize(writer)
+                }
+            };
         }
         let extension = (self.options.sponsor, self.options.abi_fingerprint);
         if let Some(incarnation) = self.options.incarnation {
@@ -195,13 +204,22 @@ impl BorshDeserialize for Transaction {
                 }
                 extension = (sponsor, Option::deserialize_reader(reader)?);
             }
-            FORMAT_4 => {
-                let (call, expiry_slot, terms) = BorshDeserialize::deserialize_reader(reader)?;
-                return Ok(DrawTerms::create_transaction(terms, call, expiry_slot));
+            FORMAT_4 | FORMAT_5 => {
+                let (call, expiry_slot, mut terms): (_, _, DrawTerms) =
+                    BorshDeserialize::deserialize_reader(reader)?;
+                let mut sponsor = None;
+                if format == FORMAT_5 {
+                    sponsor = Some(Name::deserialize_reader(reader)?);
+                    (terms.caller, terms.attempt_index) =
+                        BorshDeserialize::deserialize_reader(reader)?;
+                }
+                let mut transaction = terms.create_transaction(call, expiry_slot);
+                transaction.options.sponsor = sponsor;
+                return Ok(transaction);
             }
             _ => {
                 return Err(create_decode_error(format!(
-                    "unsupported format version {format}, expected 1 to {FORMAT_4}"
+                    "unsupported format version {format}, expected 1 to {FORMAT_5}"
                 )));
             }
         }

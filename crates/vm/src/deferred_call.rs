@@ -90,6 +90,13 @@ impl Session<'_> {
     /// Runs the deferred calls in order. An error is a failure of the whole transaction.
     pub fn run_deferred_calls(&mut self) -> Result<(), Halt> {
         let calls = std::mem::take(&mut self.deferred_calls);
+        // A settlement's budget starts before its own module is entered, which must not count.
+        if self.call.rules.has_sponsored_settlements
+            && let Some((budget, limits)) =
+                (self.module_budget.as_mut()).zip(self.call.rules.engine.draw_limits)
+        {
+            *budget = ModuleBudget::new(limits.module_bytes);
+        }
         for (call, index) in calls.into_iter().zip(0..=u8::MAX) {
             self.host.begin_deferred_call()?;
             let (event_count, event_bytes) = (self.events.len(), self.event_bytes);

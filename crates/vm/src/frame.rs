@@ -222,7 +222,7 @@ impl Frame<'_, '_> {
         output: u32,
         capacity: u32,
     ) -> Result<i32, Halt> {
-        match self.session.callers.last().copied() {
+        match self.session.get_caller() {
             Some(caller) => self.write_output(memory, output, capacity, caller.as_bytes()),
             None => Ok(ABSENT),
         }

@@ -32,6 +32,8 @@ pub(crate) struct Session<'a> {
     pub has_drawn: bool,
     /// Whether the transaction settles a ticket.
     pub is_settlement: bool,
+    /// See [`meterchain_types::Ticket::caller`].
+    pub ticket_caller: Option<Name>,
     /// The modules for which [`Host::expect_load`] has been called.
     pub expected_loads: BTreeSet<Hash>,
     pub reserved_fuel: Option<u64>,
@@ -83,6 +85,7 @@ impl<'a> Session<'a> {
             logs: Vec::new(),
             has_drawn: false,
             is_settlement: false,
+            ticket_caller: None,
             expected_loads: BTreeSet::new(),
             reserved_fuel: None,
             requested_fuel: 0,
@@ -344,7 +347,11 @@ impl<'a> Session<'a> {
         Ok(Execution {
             result,
             leading_results: self.leading_results,
-            fuel: self.fuel,
+            // The charge that passed the limit bought no work, and could exceed any block's fuel.
+            fuel: match self.is_settlement && self.call.rules.has_sponsored_settlements {
+                true => self.fuel.min(self.fuel_limit),
+                false => self.fuel,
+            },
             events,
             failed_calls,
             calls,

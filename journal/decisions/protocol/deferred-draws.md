@@ -1,5 +1,7 @@
 # Deferred draws from a threshold seed
 
+Protocol version 6 [keeps a failed ticket](ticket-retries.md), which supersedes what this entry says about the queue and about who pays.
+
 ## Problem
 
 A producer knows its own block's seed, so no timing rule protects a valuable draw from it. `RevealTicket` answered with a second transaction

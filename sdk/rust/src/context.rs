@@ -81,6 +81,8 @@ pub fn get_cpu_us() -> u64 {
 pub trait Event: Data {
     /// The name in the receipt: the struct's name in snake case.
     const NAME: Name;
+    #[doc(hidden)]
+    const PROJECT: Option<&'static str> = None;
 
     /// Adds the event to the receipt.
     fn emit(&self) {

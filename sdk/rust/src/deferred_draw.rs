@@ -8,8 +8,8 @@ impl<R: Data> Call<R> {
     /// same sender, with random bytes that nobody knows yet. It needs protocol version 5.
     ///
     /// The transaction pays for `max_fuel` now, which must cover the action's most expensive path.
-    /// Take the stake now too, and pass everything that the prize depends on as arguments. A
-    /// settlement that fails is not repeated.
+    /// Take the stake now too, and pass everything that the prize depends on as arguments. From version 6
+    /// on, a settlement that fails is retried with the same bytes at the contract's cost, so a loss must execute.
     ///
     /// ```no_run
     /// # use meterchain_sdk::prelude::*;

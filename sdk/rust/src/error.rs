@@ -6,6 +6,11 @@ use crate::host;
 pub trait ContractError {
     /// Returns the code that the receipt records.
     fn get_code(&self) -> u32;
+
+    #[doc(hidden)]
+    fn get_project(&self) -> Option<&'static str> {
+        None
+    }
 }
 
 /// The errors that the SDK itself reports. Codes from 4,000,000,000 upward are reserved for them.

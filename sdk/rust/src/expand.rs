@@ -389,6 +389,7 @@ macro_rules! __expand_event {
 
         impl $crate::Event for $name {
             const NAME: $crate::Name = $crate::abi::get_event_name(stringify!($name));
+            const PROJECT: Option<&'static str> = $crate::__get_project!();
 
             $crate::__keep_in_dependency! {
                 #[cfg(target_arch = "wasm32")]
@@ -425,11 +426,27 @@ macro_rules! __expand_error {
                 ).inspect(|guard| guard());
                 match self { $(Self::$variant => $code),+ }
             }
+
+            fn get_project(&self) -> Option<&'static str> {
+                $crate::__get_project!()
+            }
         }
 
         $($crate::__declare_in_abi!($crate::abi::Declaration::Error(stringify!($variant), $code));)+
     };
     ($($item:tt)*) => {
         compile_error!("#[derive(ContractError)] needs an enum with variants like `SoldOut = 1`");
+    };
+}
+
+/// The package that declares a type. A test's own type can stand for that of any contract, so it has none.
+#[doc(hidden)]
+#[macro_export]
+macro_rules! __get_project {
+    () => {
+        match option_env!("CARGO_TARGET_TMPDIR") {
+            Some(_) => None,
+            None => option_env!("CARGO_PKG_NAME"),
+        }
     };
 }

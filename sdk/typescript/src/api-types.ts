@@ -919,6 +919,24 @@ export interface components {
        */
       round_trip_ms: number;
     };
+    /** @description A ticket whose settlement has not executed yet. */
+    PendingTicket: {
+      /** @description The action that settles it. */
+      action: components["schemas"]["Name"];
+      /** @description The arguments under the active ABI. Null if `args_hex` is present. */
+      args: unknown;
+      /** @description The bytes of arguments that do not match the ABI. */
+      args_hex?: components["schemas"]["Hex"];
+      /** @description The slot of the commit, or after a failure the first slot whose block can retry it. */
+      due_slot: components["schemas"]["Decimal"];
+      failure: components["schemas"]["ScheduledCallFailure"] | null;
+      /** @description The `id` in the event `system.ticket` that committed it. */
+      id: components["schemas"]["Hash"];
+      /** @description The fuel that the commit has paid for. */
+      max_fuel: components["schemas"]["Decimal"];
+      /** @description The sender of the commit. */
+      sender: components["schemas"]["Name"];
+    };
     /** @description An Ed25519 key, or a passkey as a compressed P-256 point. */
     PlayerKey: string;
     /** @description A voting node. */
@@ -1221,7 +1239,7 @@ export interface components {
       /** @description The number under which the contract scheduled that action. */
       key: components["schemas"]["Decimal"];
     };
-    /** @description The latest failed attempt of a scheduled call, which the chain will repeat. */
+    /** @description The latest failed attempt of a scheduled call or a ticket, which the chain will repeat. */
     ScheduledCallFailure: {
       /**
        * Format: int32
@@ -1654,6 +1672,17 @@ export interface components {
        * @description The subscription's number.
        */
       subscription: number;
+    };
+    /** @description One contract's pending tickets: those without an attempt in commit order, then the failed ones. */
+    TicketPage: {
+      /**
+       * Format: uint64
+       * @description The height of the state that was read.
+       */
+      height: number;
+      next_cursor: components["schemas"]["Hex"] | null;
+      /** @description Up to 128 tickets. A page that is not the last can have fewer. */
+      tickets: components["schemas"]["PendingTicket"][];
     };
     /** @description The response of `GET /v1/history`. */
     TopicHistory: {

@@ -8,7 +8,12 @@ from py_arkworks_bls12381 import G2Point, Scalar
 from audit.checker.formats import DrawTerms, Event, Receipt, Transaction, hash_bytes
 from audit.checker.report import Promise, Report
 from audit.checker.threshold import hash_message
-from audit.checker.tickets import LIFETIME_SLOTS, MAX_FINAL_AGE_BLOCKS, TicketModel
+from audit.checker.tickets import (
+    LIFETIME_SLOTS,
+    MAX_FINAL_AGE_BLOCKS,
+    TicketModel,
+    get_expected_error_code,
+)
 from audit.record import SETTLE_ACTION
 from audit.recorder.encoding import encode_integer, encode_name
 from unit_tests.fixture import create_block
@@ -114,6 +119,35 @@ class TicketModelTest(unittest.TestCase):
         self.assert_violation_count(1)
         self.settle_ticket(1, receipt=replace(WINNING_RECEIPT, error_code="time_exceeded"))
         self.assert_violation_count(2)
+
+    def attempt_ticket(self, index: int, attempt_index: int, draw: bytes, slot: int) -> None:
+        """Applies a settlement of protocol version 6, whose outcome follows from `draw`."""
+        terms = DrawTerms(compute_ticket_id(index), SEED, 0, None, attempt_index)
+        settlement = replace(COMMIT, action=SETTLE_ACTION, draw=terms, sponsor="lottery")
+        receipt = replace(WINNING_RECEIPT, error_code=get_expected_error_code(draw), draws=[draw])
+        header = replace(NEXT_HEADER, protocol_version=6, slot=HEADER.slot + slot)
+        self.model.apply_draw_entry(header, settlement, terms, receipt)
+
+    def test_failed_ticket_is_retried_at_its_due_slot_until_it_executes(self) -> None:
+        self.finish_block()
+        self.record_seed()
+        self.attempt_ticket(0, 0, b"\x00", slot=1)
+        self.attempt_ticket(1, 0, b"\xff", slot=1)
+        self.attempt_ticket(0, 1, b"\x00", slot=2)
+        self.assert_violation_count(0)
+        self.attempt_ticket(0, 2, b"\xff", slot=5)
+        self.assert_violation_count(1)
+        self.attempt_ticket(0, 2, b"\xff", slot=6)
+        self.assert_violation_count(1)
+        self.attempt_ticket(0, 3, b"\xff", slot=100)
+        self.assert_violation_count(2)
+
+    def test_rejected_settlement_needs_its_postponement(self) -> None:
+        self.finish_block()
+        self.record_seed()
+        self.attempt_ticket(0, 0, b"\x20", slot=1)
+        self.finish_block()
+        self.assertEqual(self.report.violation_counts[Promise.OVERFLOW], 1)
 
     def test_ticket_needs_protocol_version_5(self) -> None:
         header = replace(HEADER, protocol_version=4)

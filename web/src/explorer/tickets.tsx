@@ -48,6 +48,16 @@ function Settlement({ ticketId }: { ticketId: string }) {
   );
 }
 
+function describeDrawEntry({ contract, sponsor, error_code }: Receipt): string {
+  if (contract === "system")
+    return sponsor
+      ? "The previous settlement overflowed and wrote nothing. This entry keeps its ticket for a retry."
+      : "The leader recorded the producers' threshold signature, which seeds the tickets of that block.";
+  return sponsor && error_code
+    ? "This attempt to settle a ticket failed. The chain retries it with the same random bytes until it executes."
+    : "The chain ran this action to settle a ticket. The transaction that committed the ticket paid for it.";
+}
+
 /** Shows the tickets that a transaction has committed, or the seed of an entry that the chain has made. */
 export function ReceiptTickets({ receipt }: { receipt: Receipt }) {
   const tickets = listTickets(receipt);
@@ -55,11 +65,7 @@ export function ReceiptTickets({ receipt }: { receipt: Receipt }) {
     return (
       <Panel title="Deferred draw">
         <Details values={{ Seed: <code>{receipt.draw.seed}</code> }} />
-        <p class="note">
-          {receipt.contract === "system"
-            ? "The leader recorded the producers' threshold signature, which seeds the tickets of that block."
-            : "The chain ran this action to settle a ticket. The transaction that committed the ticket paid for it."}
-        </p>
+        <p class="note">{describeDrawEntry(receipt)}</p>
       </Panel>
     );
   return (

@@ -76,6 +76,8 @@ fn list_field_forgeries() -> Vec<Forgery> {
                     ticket_id: original.id(),
                     seed: Hash::ZERO,
                     max_fuel: 1,
+                    caller: None,
+                    attempt_index: 0,
                 }));
             })
         },

@@ -1,14 +1,39 @@
 //! Records seeds and settles tickets in the leader's block.
 
-use meterchain_metering::TrialLimit;
+use meterchain_metering::{RunCost, TrialLimit};
 use meterchain_types::{
-    DrawTerms, LocalFault, Name, SignedTransaction, ThresholdSignature, Transaction,
+    BlockEntry, DrawTerms, ErrorCode, LocalFault, Name, ResourceCost, SignedTransaction,
+    ThresholdSignature, Transaction,
 };
 
 use super::{BlockBuilder, BlockUsage, RunStatus};
+use crate::block_state::BlockState;
+use crate::records::read_contract;
+use crate::ticket_queue::needs_postponement;
 
 /// The settlements in one batch, which can run in parallel.
-const BATCH_LENGTH: usize = 128;
+pub(super) const BATCH_LENGTH: usize = 128;
+/// More than any postponement uses.
+const POSTPONEMENT_ROOM: ResourceCost = ResourceCost {
+    fuel: 100_000,
+    bytes: 1_024,
+    cold_keys: 0,
+};
+/// The code with which the SDK aborts a scan of an index that is being built.
+const INDEX_INCOMPLETE_CODE: u32 = 4_000_000_007;
+/// Until `contract deploy` has prepared the indexes of new code, a write of their table takes more fuel.
+const INDEX_PREPARATION_SLOTS: u64 = 120;
+/// What all leaders together spend in a slot on one contract's settlements that they leave out.
+const HELD_FUEL_PER_SLOT: u64 = 1_000_000;
+
+/// Returns the room that a block must have for `entry`, of format 4 or 5. Its outcome is fixed, so
+/// unlike an immediate draw it can be left out because of its real size.
+pub(super) fn compute_required_cost(entry: &BlockEntry) -> ResourceCost {
+    match needs_postponement(entry) {
+        true => ResourceCost::of_entry(entry).saturating_add(POSTPONEMENT_ROOM),
+        false => ResourceCost::of_entry(entry),
+    }
+}
 
 impl BlockBuilder {
     /// Records `signature`, which the caller has verified under the parent's keys, as the seed of
@@ -23,33 +48,92 @@ impl BlockBuilder {
         Ok(self.execute_draw_entries(vec![record], |_| false)? > 0)
     }
 
-    /// Returns the contracts that have tickets from earlier blocks.
+    /// Returns the contracts that have a ticket from an earlier block whose attempt is due.
     pub fn list_ticket_contracts(&self) -> Result<Vec<Name>, LocalFault> {
         self.block.tickets.list_contracts()
     }
 
-    /// Settles a batch of the oldest tickets of `contract` that have their seed and that `is_admitted`
-    /// accepts, until `should_stop` returns true. Returns their number, which is 0 if none can follow now.
+    /// Runs a batch of the next settlements of `contract` that `is_admitted` accepts, until `should_stop`
+    /// returns true. Returns the number of new entries, which is 0 if none can follow now.
     pub fn settle_tickets(
         &mut self,
         contract: Name,
         is_admitted: impl Fn(&Transaction) -> bool,
         should_stop: impl FnMut(BlockUsage) -> bool,
     ) -> Result<usize, LocalFault> {
-        let settlements = self
-            .block
-            .tickets
-            .list_settlements(contract, BATCH_LENGTH)?;
+        self.finish_scheduled_calls()?;
+        let shared = &self.block.shared;
+        let resume_slot = (shared.chain.settlement_resume_slots.lock().get(&contract)).copied();
+        if resume_slot > Some(shared.context.slot) {
+            return Ok(0);
+        }
+        let settlements = (self.block.tickets).list_settlements(
+            contract,
+            self.settlement_batch_length,
+            || shared.has_allowance(shared.get_state(), &contract),
+        )?;
         let admitted = settlements.into_iter().take_while(is_admitted);
-        self.execute_draw_entries(admitted.collect(), should_stop)
+        let entry_count = self.execute_draw_entries(admitted.collect(), should_stop)?;
+        let Some(postponement) = self.block.tickets.get_postponement() else {
+            self.settlement_batch_length =
+                (self.settlement_batch_length.saturating_mul(2)).min(BATCH_LENGTH);
+            return Ok(entry_count);
+        };
+        // The rest of the batch has run early in vain, which further rejections must not repeat.
+        self.settlement_batch_length = 1;
+        match self.execute_draw_entries(vec![postponement], |_| false)? {
+            0 => Err(LocalFault::Corruption(format!(
+                "the postponement of a settlement of {contract} has no receipt"
+            ))),
+            _ => Ok(entry_count.saturating_add(1)),
+        }
     }
 
     /// A peer can forward anything, so only this module's own entries can be next.
     pub(super) fn is_next_draw_entry(
         &mut self,
         transaction: &SignedTransaction,
+        state: BlockState<'_>,
     ) -> Result<bool, LocalFault> {
-        Ok(self.accepts_draw_entries && self.block.tickets.is_next_entry(transaction)?)
+        let has_allowance = || (self.block.shared).has_allowance(state, &transaction.contract);
+        Ok(self.accepts_draw_entries
+            && (self.block.tickets).is_next_entry(transaction, has_allowance)?)
+    }
+
+    /// Returns whether the settlement `entry` has failed because an upgrade's indexes are not ready, and
+    /// then makes its contract's tickets wait. That keeps their order, and under version 5 their stakes.
+    pub(super) fn hold_settlement(
+        &self,
+        entry: &BlockEntry,
+        cost: RunCost,
+    ) -> Result<bool, LocalFault> {
+        let (shared, contract) = (&self.block.shared, entry.transaction.contract);
+        let slot = shared.context.slot;
+        let is_held = match entry.receipt.error_code {
+            Some(ErrorCode::Aborted { code, .. }) => code == INDEX_INCOMPLETE_CODE,
+            Some(ErrorCode::ReservationExceeded) if !shared.rules.has_sponsored_settlements => {
+                let record = read_contract(&shared.parent.state, &contract)?.unwrap_or_default();
+                // Code from genesis has no deployment.
+                record.latest_deployment_slot > 0
+                    && record.get_active_version(slot).is_some_and(|version| {
+                        slot < version
+                            .activation_slot
+                            .saturating_add(INDEX_PREPARATION_SLOTS)
+                    })
+            }
+            _ => false,
+        };
+        if is_held {
+            let producer_count = shared.parent.epoch.producers.len().try_into();
+            let total_fuel =
+                (entry.receipt.fuel).saturating_mul(producer_count.unwrap_or(u64::MAX));
+            let resume_slot = slot.saturating_add(total_fuel.div_ceil(HELD_FUEL_PER_SLOT));
+            (shared.chain.settlement_resume_slots.lock()).insert(contract, resume_slot);
+            if let Some(meter) = &shared.chain.replay_meter {
+                (meter.observer).record_runs(std::slice::from_ref(entry), &[cost]);
+            }
+        }
+        Ok(is_held)
     }
 
     fn execute_draw_entries(

@@ -15,6 +15,7 @@ mod resources;
 mod revocation;
 mod scheduled_call;
 mod settlement;
+mod settlement_budget;
 mod stop_guard;
 mod system;
 mod ticket;
@@ -43,6 +44,8 @@ use self::required_cost::{compute_required_cost, describe_draw};
 pub(crate) use self::resources::ResourceCounter;
 pub(crate) use self::revocation::is_exempt_revocation;
 use self::settlement::{Settlement, StorageDeltas};
+pub use self::settlement_budget::has_allowance;
+use self::settlement_budget::{SettlementBudget, charge_contract, get_postponed_charge_us};
 use self::stop_guard::StopGuard;
 pub(crate) use self::system::create_account;
 pub(crate) use self::ticket::check_draw_entry;
@@ -284,10 +287,12 @@ pub(crate) fn run_with_allowance<S: InputSource>(
     let is_prepaid = transaction.options.draw.is_some();
     let mut storage_deltas = StorageDeltas::new(is_prepaid);
     let mut code_uses = Vec::new();
+    let budget = SettlementBudget::read(environment, state, transaction)?;
     let sponsored_unpaid_us = find_sponsored_unpaid_us(environment.rules, state, transaction)?;
     let terms = BillingTerms {
         unpaid_us: select_unpaid_us(environment.rules, sponsored_unpaid_us, &sender),
         is_exempt: is_exempt_revocation(environment.rules, state, transaction, &sender)?,
+        budget,
     };
     let verdict = match check_allowance(available_us, transaction) {
         Ok(()) => match find_abi_mismatch(state, transaction, environment.slot)? {
@@ -323,6 +328,12 @@ pub(crate) fn run_with_allowance<S: InputSource>(
             (receipt, None, required_cost)
         }
     };
+    if let Some(budget) = budget {
+        let contract = &transaction.contract;
+        budget.apply_to(environment, state, contract, &storage_deltas, &mut receipt)?;
+    } else if is_prepaid {
+        receipt.resource_us = get_postponed_charge_us(transaction);
+    }
     let settlement = Settlement {
         slot: environment.slot,
         sender_name: transaction.sender,
@@ -335,10 +346,10 @@ pub(crate) fn run_with_allowance<S: InputSource>(
         contract: transaction.contract,
         storage_deltas,
     };
-    if is_prepaid {
-        receipt.resource_us = 0;
-    }
     settlement.apply_to(state, &mut receipt)?;
+    if let Some(contract) = transaction.options.sponsor.filter(|_| is_prepaid) {
+        charge_contract(state, &contract, environment.slot, &mut receipt)?;
+    }
     // A rejection writes nothing, so the block's next entry postpones its call.
     if let (Outcome::Failed, Some(error_code)) = (receipt.outcome(), receipt.error_code)
         && let Some(id) = ScheduledCallId::of_transaction(transaction)
@@ -371,6 +382,8 @@ struct BillingTerms {
     unpaid_us: u64,
     /// Whether it is a revocation, which `max_cpu_us` must not fail.
     is_exempt: bool,
+    /// Present in a settlement of format 5.
+    budget: Option<SettlementBudget>,
 }
 
 /// Returns the unsettled receipt, the reserved fuel and the required cost.
@@ -388,7 +401,7 @@ fn run_action<S: InputSource>(
     let call = Call {
         rules: environment.rules,
         sender: &transaction.sender,
-        caller: None,
+        caller: (transaction.options.draw.as_ref()).and_then(|terms| terms.caller.as_ref()),
         leading_calls: &transaction.options.leading_calls,
         contract: &transaction.contract,
         action: transaction.action.as_str(),
@@ -422,7 +435,10 @@ fn run_action<S: InputSource>(
     let mut host = TransactionHost {
         transaction_id: transaction.id(),
         ticket_count: 0,
-        settlement_fuel,
+        settlement_fuel: terms
+            .budget
+            .map(|budget| budget.max_fuel)
+            .or(settlement_fuel),
         environment,
         state,
         meter,

@@ -44,6 +44,10 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
             .map(|(key, value)| compute_row_bytes(key, value.len()).unwrap_or(u64::MAX))
             .fold(0, u64::saturating_add);
         if byte_count > 0 && !self.has_room(byte_count)? {
+            // The ticket stays pending, and needs no block to be paid later, as a digest would.
+            if transaction.is_sponsored_draw_entry() {
+                return Err(ErrorCode::QuotaExceeded.into());
+            }
             let digest = OwedCallDigest {
                 version: Version,
                 debtor,

@@ -120,7 +120,9 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
             | SystemAction::SetSponsorship { .. } => true,
             SystemAction::SetKeys { account, .. } => *account == self.sender,
             SystemAction::CancelScheduledCall { contract, .. } => *contract == self.sender,
-            SystemAction::RecordSeed { .. } | SystemAction::PostponeCall { .. } => true,
+            SystemAction::RecordSeed { .. }
+            | SystemAction::PostponeCall { .. }
+            | SystemAction::PostponeTicket { .. } => true,
             _ => false,
         };
         if is_open || self.sender == Name::OPERATOR {
@@ -377,11 +379,10 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
                 let scheduled = scheduled.filter(|epoch| keys.is_dealt_to(&epoch.producers));
                 self.write_draw_keys(&keys, &scheduled.as_ref().unwrap_or(current).producers)
             }
-            // The block's ticket queue checks and applies it.
-            SystemAction::RecordSeed { .. } => Ok(require_condition(
-                self.host.settlement_fuel.is_some(),
-                ErrorCode::Unauthorized,
-            )?),
+            // The block's ticket queue checks and applies them.
+            SystemAction::RecordSeed { .. } | SystemAction::PostponeTicket { .. } => Ok(
+                require_condition(self.host.settlement_fuel.is_some(), ErrorCode::Unauthorized)?,
+            ),
             SystemAction::PostponeCall {
                 contract,
                 action,

@@ -3,8 +3,8 @@
 use meterchain_metering::InputSource;
 use meterchain_state::StateReader;
 use meterchain_types::{
-    Account, ErrorCode, Refusal, Rules, SignedTransaction, Ticket, TransactionId,
-    compute_producers_hash, get_encoded_length, state_key,
+    Account, ErrorCode, Name, Refusal, Rules, SignedTransaction, Ticket, TransactionId,
+    compute_producers_hash, state_key,
 };
 use meterchain_vm::Halt;
 
@@ -12,7 +12,25 @@ use super::host::TransactionHost;
 use super::settlement::check_quota;
 use crate::{BlockError, InvalidBlock, records};
 
+/// No ticket is committed this close to an activation, so that the earlier ones are settled by their own code.
+const UPGRADE_HOLD_SLOTS: u64 = 10;
+
 impl<S: InputSource> TransactionHost<'_, '_, S> {
+    /// Keeps the run out of its block if new code of `contract` is about to activate. That precedes any
+    /// draw. A block must hold a scheduled call, so that fails instead, and is attempted again.
+    fn check_pending_upgrade(&mut self, contract: &Name) -> Result<(), Halt> {
+        let slot = self.environment.slot;
+        let hold_slots = slot.saturating_add(1)..=slot.saturating_add(UPGRADE_HOLD_SLOTS);
+        let latest = records::read_latest_versions(self.state, contract, 1)?.pop();
+        if !latest.is_some_and(|version| hold_slots.contains(&version.activation_slot)) {
+            return Ok(());
+        }
+        if self.meter.is_scheduled && self.environment.rules.has_sponsored_settlements {
+            return Err(ErrorCode::UpgradePending.into());
+        }
+        Ok(self.meter.read_source(S::check_pending_upgrade)?)
+    }
+
     /// Checks and charges now whatever could stop the settlement of `ticket`, and returns its id.
     pub(super) fn prepare_ticket(&mut self, ticket: &Ticket) -> Result<TransactionId, Halt> {
         let environment = self.environment;
@@ -32,9 +50,10 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
         // A settlement can pass both limits, as an action can after its draw.
         self.check_owed_bytes(&ticket.contract)?;
         check_quota(self.state, &ticket.contract, 0)?;
-        let byte_count = get_encoded_length(ticket);
+        let byte_count = ticket.to_event().data.len();
         let entry_fuel = (environment.rules.engine.fuel.transaction).compute_fuel(byte_count);
         (self.meter).prepay_settlement(ticket.max_fuel.saturating_add(entry_fuel), byte_count)?;
+        self.check_pending_upgrade(&ticket.contract)?;
         let index = self.ticket_count;
         self.ticket_count = index.saturating_add(1);
         Ok(Ticket::compute_id(
@@ -45,7 +64,7 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
     }
 }
 
-/// Takes the place of R2 for a `transaction` of format 4. Returns its sender's account, which may be
+/// Takes the place of R2 for a `transaction` of format 4 or 5. Returns its sender's account, which may be
 /// banned, and does not exist for `system`.
 pub(crate) fn check_draw_entry(
     rules: &Rules,

@@ -312,7 +312,7 @@ fn transaction_format_3_is_stable() {
 
     let call_count_offset = 1 + get_encoded_length(&transaction.sender);
     for (offset, value, expected) in [
-        (0, 5, "unsupported format version 5, expected 1 to 4"),
+        (0, 6, "unsupported format version 6, expected 1 to 5"),
         (
             call_count_offset,
             0,

@@ -1,5 +1,9 @@
 //! Deferred draws: commits, seeds, settlements, and changes of the keys.
 
+mod chests;
+mod retries;
+mod rights;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -179,9 +183,9 @@ fn outcome_depends_only_on_the_ticket_and_its_seed() {
 }
 
 #[test]
-fn failed_settlement_uses_its_ticket_up_and_blocks_no_later_one() {
+fn failed_settlement_blocks_no_later_one_and_only_version_5_loses_its_ticket() {
     use LossReaction::*;
-    for (reaction, expected) in [
+    let cases = [
         (Abort, "aborted"),
         (Overflow, "arithmetic_overflow"),
         (EndlessLoop, "reservation_exceeded"),
@@ -192,13 +196,20 @@ fn failed_settlement_uses_its_ticket_up_and_blocks_no_later_one() {
         (GetBlockSeed, "forbidden_in_settlement"),
         (ReserveFuel, "forbidden_in_settlement"),
         (DeferDraw, "call_after_draw"),
-    ] {
-        let mut chain = create_chain();
+    ];
+    let versions = [Rules::V5, Rules::LATEST].into_iter();
+    for (rules, (reaction, expected)) in versions.flat_map(|rules| cases.map(|case| (rules, case)))
+    {
+        let mut chain = TestChain::with_genesis(|genesis| {
+            add_lottery_contract(genesis, "lottery");
+            genesis.protocol_version = rules.version;
+        });
         commit_tickets(&mut chain, 16, reaction);
         let block = chain.append_settling_block(&[]);
         let settlements = list_settlements(&block);
         assert_eq!(settlements.len(), 16, "{reaction:?}");
-        assert!(settlements.iter().any(|entry| is_loss(&entry.receipt)));
+        let loss_count = (settlements.iter().filter(|entry| is_loss(&entry.receipt))).count();
+        assert!(loss_count > 0);
         for BlockEntry { receipt, .. } in settlements {
             let error_code = receipt.error_code.map(|code| code.as_str());
             assert_eq!(
@@ -207,7 +218,9 @@ fn failed_settlement_uses_its_ticket_up_and_blocks_no_later_one() {
                 "{reaction:?}"
             );
         }
-        assert!(!has_ticket_records(&chain), "{reaction:?}");
+        let kept_count = loss_count * usize::from(rules.has_sponsored_settlements);
+        assert_eq!(chain.head.list_failed_tickets().unwrap().len(), kept_count);
+        assert_eq!(has_ticket_records(&chain), kept_count > 0, "{reaction:?}");
     }
 }
 
@@ -234,8 +247,20 @@ fn failed_call_of_a_settlement_stays_owed() {
 }
 
 #[test]
-fn no_clock_allowance_ban_quota_or_lowered_limit_stops_a_settlement() {
-    let mut chain = create_chain();
+fn no_clock_allowance_ban_or_lowered_limit_stops_a_settlement() {
+    check_settlements_under_restrictions(Rules::LATEST, 1 << 30);
+}
+
+#[test]
+fn under_version_5_no_quota_stops_a_settlement_either() {
+    check_settlements_under_restrictions(Rules::V5, 0);
+}
+
+fn check_settlements_under_restrictions(rules: &Rules, storage_quota_bytes: u64) {
+    let mut chain = TestChain::with_genesis(|genesis| {
+        add_lottery_contract(genesis, "lottery");
+        genesis.protocol_version = rules.version;
+    });
     let args = LossReaction::LongLoop.encode_args(15_000_000);
     let commits =
         Vec::from_iter((0..8).map(|_| {
@@ -254,7 +279,11 @@ fn no_clock_allowance_ban_quota_or_lowered_limit_stops_a_settlement() {
         },
         SystemAction::SetQuota {
             account: contract,
-            storage_quota_bytes: 0,
+            storage_quota_bytes,
+        },
+        SystemAction::SetAllowance {
+            account: contract,
+            allowance_us: 0,
         },
         SystemAction::SetDrawLimit { contract, fuel: 1 },
     ] {
@@ -580,9 +609,18 @@ fn formats_of_deferred_draws_are_stable() {
         ..commit_tickets(&mut chain, 1, LossReaction::Abort).remove(0)
     };
     assert_golden("ticket", ticket.to_event().data);
-    let settlement = ticket.create_settlement(610, signature.compute_seed());
+    let settlement = ticket.create_settlement(Rules::V5, 610, signature.compute_seed(), 0);
     assert_eq!(settlement.compute_id(), Ticket::compute_next_id(ticket.id));
     assert_golden("settlement", encode(&settlement));
+    let nested = Ticket {
+        caller: Some(parse_name("other")),
+        ..ticket
+    };
+    assert_golden("nested_ticket", nested.to_event().data);
+    let retry = nested.create_settlement(Rules::V6, 610, signature.compute_seed(), 3);
+    assert_golden("retry", encode(&retry));
+    let postponement = DrawTerms::create_postponement(nested.contract, retry.compute_id(), 5, 610);
+    assert_golden("ticket_postponement", encode(&postponement));
 }
 
 /// Keeps the costs that a builder or a replayer reports.

@@ -110,7 +110,11 @@ struct TableBuild<'a> {
 impl TableBuild<'_> {
     async fn complete_indexes(&mut self, table: &str, keys: Option<&KeyOptions>) -> Result<usize> {
         let (network, mut transaction_count) = (self.network, 0);
-        if is_complete(&self.simulate_steps(0).await?) {
+        // The indexes of an empty table are complete without a build, but the first write would then have
+        // to store their progress, with more fuel than any test shows.
+        if is_complete(&self.simulate_steps(0).await?)
+            && (keys.is_none() || !self.is_table_empty(table).await?)
+        {
             return Ok(0);
         }
         let keys = keys.context("this command has no key to sign the build")?;
@@ -162,6 +166,18 @@ impl TableBuild<'_> {
             );
             batch_count = MAX_BATCH_COUNT.min(2 * executed_count);
         }
+    }
+
+    async fn is_table_empty(&self, table: &str) -> Result<bool> {
+        let path = format!(
+            "/v1/contracts/{}/tables/{table}/rows?limit=1",
+            self.contract
+        );
+        let client = &self.network.client;
+        let page: Value = client
+            .request_with_retries(|node| node.get_json(&path))
+            .await?;
+        Ok(page["rows"] == json!([]))
     }
 
     /// Returns the largest batch that executes within half of `cpu_limit_us`, or else that of one

@@ -44,6 +44,7 @@ const SDK_FILES: &[(&str, &str)] = embed_files!("sdk/rust":
     "src/testing/calls.rs",
     "src/testing/chain.rs",
     "src/testing/mod.rs",
+    "src/testing/projects.rs",
     "src/testing/protocol.rs",
     "src/testing/receipt.rs",
     "src/testing/scheduled_call.rs",

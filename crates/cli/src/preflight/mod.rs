@@ -9,6 +9,7 @@ mod overrides;
 mod regions;
 pub mod replaced_state;
 mod reused_identities;
+mod tickets;
 mod upgrade;
 
 use meterchain_types::{Name, SystemAction};

@@ -29,6 +29,7 @@ pub(super) enum ChangeKind {
     ReturnValue,
     OwedCalls,
     ScheduledCalls,
+    Tickets,
     MissingAbi,
     UncheckedIndexes,
 }
@@ -53,6 +54,9 @@ impl ChangeKind {
             }
             Self::ScheduledCalls => {
                 "scheduled calls would fail forever; keep the action until `contract list-scheduled` shows none of them"
+            }
+            Self::Tickets => {
+                "their stakes could not be settled; keep the action, or resume the contract until they are settled"
             }
             Self::MissingAbi => "nothing can be checked against the stored rows and events",
             Self::UncheckedIndexes => {

@@ -12,6 +12,7 @@ use super::deployments::{Deployment, list_predecessors, load_history};
 use super::maps::{check_stored_maps, has_repeated_key, read_argument_map_types};
 use super::overrides::{ChangeKind, Findings, Overrides};
 use super::reused_identities::check_identities;
+use super::tickets::{ActionChanges, check_tickets};
 use crate::options::Network;
 
 pub async fn check_upgrade(
@@ -45,7 +46,7 @@ pub async fn check_upgrade(
     compare_events(&history, &next, &mut findings);
     compare_actions(&history, &next, &mut findings);
     check_stored_maps(client, &deployed, &history, code, &mut findings).await?;
-    check_pending_calls(client, contract, &history, &next, code, &mut findings).await?;
+    check_pending_calls(client, &deployed, &history, &next, code, &mut findings).await?;
     findings.check(contract, overrides)
 }
 
@@ -77,7 +78,7 @@ pub async fn check_activated_upgrade(
             .await?;
     }
     check_stored_maps(client, &before, &history[1..], code, &mut findings).await?;
-    check_pending_calls(client, contract, &history, &next, code, &mut findings).await?;
+    check_pending_calls(client, deployed, &history, &next, code, &mut findings).await?;
     findings.check(contract, overrides)
 }
 
@@ -90,10 +91,10 @@ fn has_undeclared_indexes(code: &[u8]) -> bool {
     })
 }
 
-fn imports_scheduling(code: &[u8]) -> bool {
+fn imports_function(code: &[u8], name: &str) -> bool {
     Parser::new(0).parse_all(code).any(|payload| match payload {
         Ok(Payload::ImportSection(imports)) => {
-            (imports.into_imports().flatten()).any(|import| import.name == "schedule_call")
+            (imports.into_imports().flatten()).any(|import| import.name == name)
         }
         _ => false,
     })
@@ -209,15 +210,16 @@ fn compare_actions(history: &[Deployment], next: &Abi, findings: &mut Findings) 
     }
 }
 
-/// Finds the owed and the scheduled calls whose arguments the module before `code` decodes, but `next` does not.
+/// Finds the tickets, the owed and the scheduled calls whose arguments the module before `code` decodes, but `next` does not.
 async fn check_pending_calls(
     client: &Client,
-    contract: Name,
+    deployed: &ContractInfo,
     history: &[Deployment],
     next: &Abi,
     code: &[u8],
     findings: &mut Findings,
 ) -> Result<()> {
+    let contract = deployed.name;
     let mut activated = history.iter().filter(|deployment| !deployment.is_pending);
     let deployments = [
         activated.clone().next(),
@@ -236,9 +238,7 @@ async fn check_pending_calls(
         (next.get_action(&action.name)).is_ok_and(|next| action.is_readable_by(next))
             && !new_map_types.contains_key(&action.name)
     };
-    if previous.actions().iter().all(is_kept) {
-        return Ok(());
-    }
+    let changed_actions = previous.actions().iter().filter(|action| !is_kept(action));
     let is_broken = |action: &str, args: Value, args_hex: &Option<String>| {
         let args = match args_hex {
             Some(args_hex) => hex::decode(args_hex).ok(),
@@ -252,6 +252,19 @@ async fn check_pending_calls(
         });
         previous.decode_args(action, &args).is_ok() && !is_readable
     };
+    if (history.iter()).any(|deployment| imports_function(&deployment.code, "defer_draw")) {
+        let changes = ActionChanges {
+            changed_actions: Vec::from_iter(changed_actions.clone().map(|action| &*action.name)),
+            is_broken: &|ticket| {
+                is_broken(ticket.action.as_str(), json!(ticket.args), &ticket.args_hex)
+            },
+            is_activated: deployments[0].is_some_and(|active| active.code == code),
+        };
+        check_tickets(client, deployed, changes, findings).await?;
+    }
+    if changed_actions.count() == 0 {
+        return Ok(());
+    }
     for OwedCall { call, debtor, .. } in client.list_owed_calls(None, None).await? {
         let action = call.action;
         if call.contract == contract && is_broken(action.as_str(), json!(call.args), &call.args_hex)
@@ -263,7 +276,7 @@ async fn check_pending_calls(
     // Nodes of release 0.4.0 lack the route, but a module for their chains cannot schedule.
     if !history
         .iter()
-        .any(|deployment| imports_scheduling(&deployment.code))
+        .any(|deployment| imports_function(&deployment.code, "schedule_call"))
     {
         return Ok(());
     }

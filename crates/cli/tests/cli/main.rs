@@ -20,6 +20,7 @@ mod devnet_copy;
 mod epochs;
 mod export;
 mod export_consistency;
+mod failed_tickets;
 mod faults;
 mod followers;
 mod installation;

@@ -185,7 +185,9 @@ impl Accounts {
                 distrust.cooldown_count = COOLDOWN_DECAY_COUNT;
             }
         }
+        // The sender of a settlement has not chosen its cost.
         if cost_ns >= MIN_RECORDED_NS
+            && !transaction.is_settlement()
             && let Some(sender) = open_account(&mut self.senders, transaction.sender)
         {
             if is_lost {

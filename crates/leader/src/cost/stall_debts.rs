@@ -75,6 +75,9 @@ pub(crate) struct StallDebts {
     groups: Debts<Group, 25, 2>,
     /// The same debt, from the higher level at which it applies to proven actions too.
     proven_groups: Debts<Group, 25, 8>,
+    /// The contracts whose settlements have stalled with so much more than their `max_fuel` that no plan for
+    /// that holds.
+    overrunning_contracts: Debts<Name, 400, 0>,
     /// These two postpone calls, which bounds the stalls on slower hardware.
     actions: Debts<DrawKey, 2, 4>,
     senders: Debts<(Name, DrawKey), 16, 1>,
@@ -95,6 +98,12 @@ impl StallDebts {
         if cost.draw_ns > MAX_TIMELY_NS {
             (self.late_contracts).add_delay(transaction.contract, delay_ns);
         }
+        let compute_plan_ns = |fuel| compute_draw_allowance_ns(fuel, true);
+        if transaction.is_settlement()
+            && compute_plan_ns(cost.fuel) / 2 > compute_plan_ns(cost.draw_fuel)
+        {
+            (self.overrunning_contracts).add_delay(transaction.contract, delay_ns);
+        }
         if is_planned(self.is_contract_slow(&transaction.contract)) {
             return false;
         }
@@ -106,7 +115,9 @@ impl StallDebts {
         }
         let key = (transaction.contract, transaction.action);
         self.actions.add_delay(key, cost.draw_ns);
-        (self.senders).add_delay((transaction.sender, key), cost.draw_ns);
+        if !transaction.is_settlement() {
+            (self.senders).add_delay((transaction.sender, key), cost.draw_ns);
+        }
         true
     }
 
@@ -156,6 +167,7 @@ impl StallDebts {
         !self
             .actions
             .is_exceeded(&(settlement.contract, settlement.action))
+            && !self.overrunning_contracts.is_exceeded(&settlement.contract)
             && (!is_slow || planned_time <= time_until_seal / 2)
     }
 
@@ -163,6 +175,7 @@ impl StallDebts {
     pub fn apply_block(&mut self) {
         self.contracts.apply_block();
         self.late_contracts.apply_block();
+        self.overrunning_contracts.apply_block();
         self.groups.apply_block();
         self.proven_groups.apply_block();
         self.actions.apply_block();
@@ -172,7 +185,7 @@ impl StallDebts {
 
 #[cfg(test)]
 mod tests {
-    use meterchain_types::{Hash, Ticket, TransactionId};
+    use meterchain_types::{Hash, Rules, Ticket, TransactionId};
 
     use super::*;
 
@@ -186,8 +199,9 @@ mod tests {
                 action: "settle".parse().unwrap(),
                 args: Vec::new(),
                 max_fuel: 16_000_000,
+                caller: None,
             };
-            ticket.create_settlement(0, Hash::ZERO)
+            ticket.create_settlement(Rules::LATEST, 0, Hash::ZERO, 0)
         };
         let (slow, other) = (create_settlement("slow"), create_settlement("other"));
         let mut debts = StallDebts::default();

@@ -87,7 +87,9 @@ impl Selector {
         }
         let is_stopped = matches!(
             status,
-            RunStatus::Abandoned(AbandonReason::RealTimeStop | AbandonReason::DepletedLimit)
+            RunStatus::Abandoned(
+                AbandonReason::RealTimeStop | AbandonReason::DepletedLimit | AbandonReason::Upgrade
+            )
         );
         // A run that was cut short early says nothing about its action.
         if status == RunStatus::Included || run.is_rejected || is_overrun {
@@ -115,6 +117,8 @@ impl Selector {
                 let read_count = run.report.cost.started_read_count;
                 (self.parking_lot).park_item(item, batch.queue, read_count, self.time_until_seal);
             }
+            // No run in this block can end differently.
+            RunStatus::Abandoned(AbandonReason::Upgrade) => {}
             RunStatus::Abandoned(_) if is_light => {
                 (self.queues).push_candidate(costs, Lane::Heavy, item.candidate.clone());
             }

@@ -134,7 +134,10 @@ impl Studio {
     /// Checks and applies the next final entry. Returns the name of a counter, if it concerns the studio.
     pub fn apply_entry(&mut self, entry: &BlockEntry, slot: u64) -> Option<&'static str> {
         let (transaction, studio) = (&entry.transaction, get_studio_name());
-        let (id, is_sponsored) = (transaction.id(), transaction.options.sponsor.is_some());
+        // A contract needs no offer to sponsor its own settlements.
+        let is_sponsored =
+            transaction.options.sponsor.is_some() && !transaction.is_sponsored_draw_entry();
+        let id = transaction.id();
         assert!(
             transaction.sender != studio
                 || transaction.authorizations()[0].public_key

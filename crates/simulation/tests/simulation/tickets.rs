@@ -29,6 +29,7 @@ fn tickets_are_settled_in_the_next_block() {
         });
         assert_reached(&report, "tickets.seeds_computed_before_finality", 15);
         assert_reached(&report, "tickets.settlements", 80);
+        assert_reached(&report, "tickets.retries", 20);
         // Only a seed from before the mesh has its routes can be later.
         let share = count_settlements(&report, 1) * 100 / report.get_count("tickets.settlements");
         assert!(share >= 90, "{:#?}", report.counters);

@@ -269,6 +269,7 @@ impl Rules {
         has_exempt_revocations: true,
         restricts_recovery_keys: true,
         scheduled_calls: Some(ScheduleRules::V6),
+        system_action_count: 22,
         has_sponsored_settlements: true,
         has_complete_receipt_tree: true,
         resources: Some(ResourceRules::V3),

@@ -6,6 +6,7 @@ use std::string::String;
 use std::vec::Vec;
 use std::{env, fs, mem};
 
+use super::projects::Projects;
 use super::protocol::{
     self, Deployment, Envelope, LeadingCall, LoadResult, RequestKind, Row, Script, Transaction,
     read_frame, write_frame,
@@ -45,6 +46,7 @@ pub struct TestChain {
     allows_warnings: bool,
     /// Without leading calls.
     envelope: Envelope,
+    projects: Projects,
 }
 
 impl TestChain {
@@ -105,6 +107,7 @@ impl TestChain {
             script: Script::default(),
             allows_warnings: false,
             envelope: Envelope::default(),
+            projects: Projects::default(),
         };
         assert_eq!(
             chain.read_response::<u32>(),
@@ -128,6 +131,8 @@ impl TestChain {
         if let Some::<String>(error) = self.send_request(RequestKind::Deploy, &deployment) {
             panic!("{} is not a valid contract: {error}", path.display());
         }
+        let file_stem = path.file_stem().unwrap_or_default().to_string_lossy();
+        (self.projects).record_deployment(deployment.contract, &file_stem);
     }
 
     /// Creates the account `name`, which senders and contracts do not need.
@@ -230,7 +235,8 @@ impl TestChain {
     ) -> Receipt<R> {
         let diagnostics = self.send_request(RequestKind::GetDiagnostics, &());
         let bill = self.send_request(RequestKind::GetBill, &());
-        let receipt = Receipt::from_execution(execution, diagnostics, bill, failed_call_index);
+        let mut receipt = Receipt::from_execution(execution, diagnostics, bill, failed_call_index);
+        self.identify_contracts([&mut receipt]);
         for message in &receipt.logs {
             std::println!("{action}: {message}");
         }
@@ -242,12 +248,26 @@ impl TestChain {
         receipt
     }
 
-    /// Settles the selected contract's oldest ticket, whose action returns `R`. Scripted draws apply.
-    /// Nothing else settles a ticket, so a test can send other calls in between.
+    /// Tells `receipts`, which are all those of the latest request, whose errors and events they hold.
+    fn identify_contracts<'a, R: 'a>(
+        &mut self,
+        receipts: impl IntoIterator<Item = &'a mut Receipt<R>>,
+    ) {
+        let contracts: Vec<Name> = self.send_request(RequestKind::TakeAbortingContracts, &());
+        let mut contracts = contracts.into_iter();
+        for receipt in receipts {
+            receipt.abort_contract = receipt.abort_code.and_then(|_| contracts.next());
+            receipt.projects = self.projects.clone();
+        }
+    }
+
+    /// Settles the selected contract's next ticket, whose action returns `R`. Scripted draws apply.
+    /// Nothing else settles a ticket, so a test can send other calls in between. One that fails is
+    /// next again after the tickets that were committed before its retry is due.
     ///
     /// # Panics
-    /// If there is no ticket. Also if the settlement or one of its calls fails, unless
-    /// [`allow_warnings`](Self::allow_warnings) was called.
+    /// If there is no ticket, or the contract is paused. Also if the settlement or one of its calls fails, or
+    /// if it uses more than its `max_fuel`, unless [`allow_warnings`](Self::allow_warnings) was called.
     #[track_caller]
     pub fn settle_ticket<R: Data>(&mut self) -> Receipt<R> {
         let settlement = protocol::Settlement {
@@ -258,7 +278,8 @@ impl TestChain {
             script: mem::take(&mut self.script),
         };
         let execution: Option<_> = self.send_request(RequestKind::SettleTicket, &settlement);
-        let (action, execution): (String, _) = execution.expect("the contract has no ticket");
+        let (action, execution): (String, _) =
+            execution.expect("the contract has no ticket, or is paused");
         self.create_receipt(&action, execution, None)
     }
 
@@ -331,7 +352,9 @@ impl TestChain {
         self.height += block_count;
         self.time_us += block_count * SLOT_DURATION_US;
         let executions: Vec<_> = self.send_request(RequestKind::RunScheduledCalls, &blocks);
-        let attempts = Vec::from_iter(executions.into_iter().map(ScheduledAttempt::from_execution));
+        let mut attempts =
+            Vec::from_iter(executions.into_iter().map(ScheduledAttempt::from_execution));
+        self.identify_contracts(attempts.iter_mut().map(|attempt| &mut attempt.receipt));
         if !self.allows_warnings {
             attempts.iter().for_each(ScheduledAttempt::assert_executed);
         }

@@ -6,6 +6,7 @@
 mod bill;
 mod calls;
 mod chain;
+mod projects;
 #[doc(hidden)]
 pub mod protocol;
 mod receipt;

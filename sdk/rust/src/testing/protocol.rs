@@ -58,6 +58,9 @@ pub enum RequestKind {
     LoadSnapshot,
     /// `()`; the response is the [`Bill`] of the latest transaction.
     GetBill,
+    /// `()`; the response is the contract behind each `abort_code` since the previous such request, a
+    /// `Vec<Name>`.
+    TakeAbortingContracts,
 }
 
 #[derive(Data)]

@@ -4,6 +4,7 @@ use std::string::String;
 use std::vec::Vec;
 
 use super::Bill;
+use super::projects::Projects;
 use super::protocol::{Diagnostics, Execution};
 use crate::{ContractError, Data, Event, Name};
 
@@ -55,6 +56,8 @@ pub struct Receipt<R> {
     pub abort_code: Option<u32>,
     /// The name of `abort_code` in the ABI.
     pub abort_name: Option<String>,
+    /// The contract that aborted.
+    pub abort_contract: Option<Name>,
     /// Which call of [`send_calls`](super::TestChain::send_calls) caused the error, unless the whole transaction did.
     pub failed_call_index: Option<u8>,
     /// The fuel used, which is the same on a real chain.
@@ -71,6 +74,7 @@ pub struct Receipt<R> {
     pub failed_calls: Vec<FailedCall>,
     /// The messages of [`log!`](crate::log) and of a panic, from all contracts.
     pub logs: Vec<String>,
+    pub(super) projects: Projects,
 }
 
 impl<R: Data> Receipt<R> {
@@ -103,6 +107,8 @@ impl<R: Data> Receipt<R> {
             error_code,
             abort_code,
             abort_name,
+            abort_contract: None,
+            projects: Projects::default(),
             failed_call_index,
             fuel,
             bill,
@@ -136,14 +142,18 @@ impl<R: Data> Receipt<R> {
         return_value
     }
 
-    /// Returns whether a contract aborted with `error`.
+    /// Returns whether a contract aborted with `error`. The same code in another project is another error.
     pub fn has_error(&self, error: impl ContractError) -> bool {
         self.abort_code == Some(error.get_code())
+            && (self.abort_contract)
+                .is_some_and(|contract| self.projects.can_belong_to(contract, error.get_project()))
     }
 
-    /// Returns the events of type `E`.
+    /// Returns the events of type `E`, without those of the same name in another project.
     pub fn get_events<E: Event>(&self) -> Vec<E> {
-        let events = self.events.iter().filter(|event| event.name == E::NAME);
+        let events = self.events.iter().filter(|event| {
+            event.name == E::NAME && self.projects.can_belong_to(event.contract, E::PROJECT)
+        });
         events
             .map(|event| {
                 E::from_bytes(&event.data).expect("the event's data does not match its type")

@@ -9,13 +9,20 @@ from audit.checker.epochs import EpochModel
 from audit.checker.formats import (
     RESOURCE_ERROR_CODES,
     Block,
+    DrawTerms,
     Header,
     Reader,
     Receipt,
     Scope,
     Transaction,
 )
-from audit.checker.inputs import check_bill, check_inputs, check_leading_calls, check_resources
+from audit.checker.inputs import (
+    check_bill,
+    check_inputs,
+    check_leading_calls,
+    check_resources,
+    compute_resource_us,
+)
 from audit.checker.keys import KeyModel, read_authority
 from audit.checker.prizes import MAX_BALANCE, PrizeModel
 from audit.checker.report import Promise, Report
@@ -23,7 +30,7 @@ from audit.checker.roles import DELEGATED_ACTIONS, RoleModel
 from audit.checker.schedule import ScheduleModel
 from audit.checker.scheduled_calls import ScheduledCallModel, get_max_cpu_us
 from audit.checker.sponsors import SponsorModel
-from audit.checker.tickets import TicketModel
+from audit.checker.tickets import TicketModel, compute_settlement_charge_us
 from audit.checker.window import PRECISION, WINDOW_SLOTS, Window, divide_rounding_up
 from audit.record import Json
 
@@ -200,8 +207,11 @@ class ChainModel:
         report.require(Promise.VALID_BLOCKS, is_unexpired, template, transaction.id, header.slot)
         check_inputs(report, header, transaction, receipt)
         self.scheduled_calls.apply_entry(header, self.epochs.current, transaction, receipt)
+        if self.tickets.check_postponement(transaction, receipt):
+            self.charge_contract(header, transaction, receipt)
+            return
         if transaction.draw:
-            self.tickets.apply_draw_entry(header, transaction, transaction.draw, receipt)
+            self.apply_draw_entry(header, transaction, transaction.draw, receipt)
             return
         incarnation, template = transaction.incarnation or 0, "the incarnation of {}"
         report.require_equal(
@@ -233,6 +243,45 @@ class ChainModel:
             (call.contract, call.action) == ("arcade", "transfer") for call in transaction.calls
         ):
             self.apply_transfers(transaction, receipt)
+
+    def apply_draw_entry(
+        self, header: Header, transaction: Transaction, terms: DrawTerms, receipt: Receipt
+    ) -> None:
+        sponsor = transaction.sponsor
+        has_allowance = bool(sponsor and self.windows[sponsor].get_available_us(header.slot))
+        self.tickets.apply_draw_entry(
+            header, transaction, terms, receipt, has_allowance=has_allowance
+        )
+        charge_us = 0
+        if has_allowance:
+            resource_us, epoch = compute_resource_us(transaction, receipt, 0), self.epochs.current
+            charge_us = compute_settlement_charge_us(
+                epoch, transaction, terms, receipt, resource_us
+            )
+        self.report.require_equal(
+            Promise.DEFERRED_DRAWS,
+            receipt.resource_us,
+            charge_us,
+            "{}: resource_us",
+            transaction.id,
+        )
+        if sponsor:
+            self.charge_contract(header, transaction, receipt)
+
+    def charge_contract(self, header: Header, transaction: Transaction, receipt: Receipt) -> None:
+        """Charges a settlement or its postponement to its sponsor, and to no window of a player."""
+        window = self.windows[transaction.payer]
+        charged_us = 0 if receipt.outcome == "rejected" else receipt.resource_us
+        if charged_us:
+            window.charge_bill(header.slot, charged_us)
+        actual, expected = (
+            (receipt.charged_us, receipt.scaled_usage),
+            (charged_us, window.scaled_usage),
+        )
+        template = "{}: the charge and scaled_usage"
+        self.report.require_equal(
+            Promise.DEFERRED_DRAWS, actual, expected, template, transaction.id
+        )
 
     def has_code(self, contract: str, slot: int) -> bool:
         return bool(self.deployments.list_activated(contract, slot))

@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import TypeAlias
 
@@ -19,7 +19,7 @@ ERROR_CODES = (
     "time_exceeded", "resources_exceeded", "abi_mismatch", "contract_paused",
     "role_limit_exceeded", "stale_epoch_change", "call_not_owed", "stale_account_change",
     "too_many_keys", "draw_limit_exceeded", "draw_before_last_call", "scheduled_draw",
-    "draw_keys_missing", "forbidden_in_settlement",
+    "draw_keys_missing", "forbidden_in_settlement", "upgrade_pending",
 )  # fmt: skip
 NOT_RUN_ERROR_CODES = ("allowance_exceeded", "abi_mismatch")
 # These can replace any result of an action.
@@ -94,6 +94,8 @@ class DrawTerms:
     ticket_id: str
     seed: bytes
     max_fuel: int
+    caller: str | None = None
+    attempt_index: int = 0
 
 
 @dataclass(slots=True)
@@ -271,16 +273,21 @@ class Block:
 
 
 def read_draw_entry(reader: Reader) -> Transaction:
-    """Reads a transaction of format 4."""
+    """Reads a transaction of format 4 or 5."""
     start = reader.offset
-    reader.read_fixed(1)
+    has_sponsor = reader.read_integer(1) == 5
     sender, call, expiry_slot = reader.read_name(), read_call(reader), reader.read_integer()
     terms = DrawTerms(reader.read_fixed(32).hex(), reader.read_fixed(32), reader.read_integer())
+    sponsor = reader.read_name() if has_sponsor else None
+    if has_sponsor:
+        caller = reader.read_name() if reader.read_integer(1) else None
+        terms = replace(terms, caller=caller, attempt_index=reader.read_integer(4))
     body_digest = hash_bytes(b"meterchain/transaction/v1", reader.get_bytes_since(start))
     if reader.read_count():
-        raise FormatError(f"the transaction of format 4 at offset {start} has a signature")
+        raise FormatError(f"the transaction of a draw at offset {start} has a signature")
     return Transaction(
-        id=expiry_slot.to_bytes(8, "big").hex() + terms.ticket_id[16:],
+        id=expiry_slot.to_bytes(8, "big").hex()
+        + f"{int(terms.ticket_id[16:], 16) ^ terms.attempt_index:048x}",
         sender=sender,
         contract=call.contract,
         action=call.action,
@@ -290,7 +297,7 @@ def read_draw_entry(reader: Reader) -> Transaction:
         public_keys=[],
         has_extension=True,
         size_bytes=reader.offset - start,
-        sponsor=None,
+        sponsor=sponsor,
         draw=terms,
         body_digest=body_digest,
     )
@@ -298,7 +305,7 @@ def read_draw_entry(reader: Reader) -> Transaction:
 
 def read_signed_transaction(reader: Reader) -> Transaction:
     start = reader.offset
-    if reader.data[start : start + 1] == b"\x04":
+    if reader.data[start : start + 1] in (b"\x04", b"\x05"):
         return read_draw_entry(reader)
     if (version := reader.read_integer(1)) not in (1, 2, 3):
         raise FormatError(f"expected version 1 to 3 at offset {start}, got {version}")

@@ -1,7 +1,8 @@
 """A model of deferred draws, which follows each ticket from its commit to its settlement."""
 
 from collections import defaultdict, deque
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
+from heapq import heappop, heappush
 from math import isqrt
 
 from audit.checker.formats import (
@@ -22,7 +23,11 @@ from audit.checker.window import divide_rounding_up
 from audit.record import SETTLE_ACTION
 
 FIRST_PROTOCOL_VERSION = 5
+SPONSORED_VERSION = 6
 LIFETIME_SLOTS = 600
+MAX_RETRY_DELAY_SLOTS = 7_200
+# The price of 1,024 bytes and 8 cold keys, which a prepayment includes.
+ORDINARY_RESOURCE_US = 37
 ENTRY_FUEL = 8_000
 ENTRY_BYTE_FUEL = 20
 # The chain is idle at the end of a record, so a ticket has had this many blocks to settle.
@@ -36,6 +41,22 @@ class Ticket:
     call: Call
     max_fuel: int
     size_bytes: int
+    caller: str | None
+
+    @property
+    def commit_slot(self) -> int:
+        return int(self.id[:16], 16) - LIFETIME_SLOTS
+
+
+@dataclass(frozen=True, slots=True, order=True)
+class Attempt:
+    """`due_slot` is that of the commit for the first attempt."""
+
+    due_slot: int
+    ticket_id: str
+    index: int
+    ticket: Ticket = field(compare=False)
+    seed: bytes
 
 
 def list_tickets(receipt: Receipt) -> list[Ticket]:
@@ -44,18 +65,35 @@ def list_tickets(receipt: Receipt) -> list[Ticket]:
         if (event.contract, event.name) == ("system", "ticket"):
             reader = Reader(event.data)
             fields = (reader.read_fixed(32).hex(), reader.read_name(), read_call(reader))
-            tickets.append(Ticket(*fields, reader.read_integer(), len(event.data)))
+            max_fuel = reader.read_integer()
+            caller = reader.read_name() if reader.offset < len(event.data) else None
+            tickets.append(Ticket(*fields, max_fuel, len(event.data), caller))
     return tickets
+
+
+def compute_fuel_us(epoch: Epoch, fuel: int) -> int:
+    parameters = epoch.parameters
+    rate = isqrt(parameters["min_fuel_per_us"] * parameters["max_fuel_per_us"])
+    return divide_rounding_up(fuel, rate)
+
+
+def compute_settlement_charge_us(
+    epoch: Epoch, transaction: Transaction, terms: DrawTerms, receipt: Receipt, resource_us: int
+) -> int:
+    """Returns what a contract with allowance pays for an attempt with that `resource_us`."""
+    entry_fuel = ENTRY_FUEL + ENTRY_BYTE_FUEL * transaction.size_bytes
+    prepaid_us = compute_fuel_us(epoch, terms.max_fuel + entry_fuel) + ORDINARY_RESOURCE_US
+    cost_us = max(compute_fuel_us(epoch, receipt.fuel), resource_us)
+    return max(0, cost_us - (0 if terms.attempt_index else prepaid_us))
 
 
 def compute_prepayment(epoch: Epoch, receipt: Receipt) -> tuple[int, int]:
     """Returns the bytes and the microseconds that a commit pays for its settlements."""
-    tickets, parameters = list_tickets(receipt), epoch.parameters
-    rate = isqrt(parameters["min_fuel_per_us"] * parameters["max_fuel_per_us"])
+    tickets = list_tickets(receipt)
     fuels = (
         ticket.max_fuel + ENTRY_FUEL + ENTRY_BYTE_FUEL * ticket.size_bytes for ticket in tickets
     )
-    charge_us = sum(divide_rounding_up(fuel, rate) for fuel in fuels)
+    charge_us = sum(compute_fuel_us(epoch, fuel) for fuel in fuels)
     return sum(ticket.size_bytes for ticket in tickets), charge_us
 
 
@@ -73,17 +111,20 @@ class TicketModel:
         self.report = report
         self.paused = paused
         self.queues: defaultdict[str, deque[tuple[int, Ticket]]] = defaultdict(deque)
+        self.retries: defaultdict[str, list[Attempt]] = defaultdict(list)
+        self.rejection: tuple[Transaction, Receipt, Attempt] | None = None
         self.requests: dict[int, bool] = {}
         self.messages: dict[int, bytes] = {}
         self.seeds: dict[int, bytes] = {}
         self.chain_id = ""
         self.public_key: bytes | None = None
         self.has_new_tickets = False
+        self.final_slot = 0
 
     def may_write_records(self, block: Block) -> bool:
-        """Returns whether `block` can settle a ticket, release a request or end a postponement."""
+        """Returns whether `block` can lose a ticket, release a request or end a postponement."""
         return (
-            any(transaction.draw for transaction, _ in block.entries)
+            any(transaction.draw and not transaction.sponsor for transaction, _ in block.entries)
             or any(self.requests.values())
             or bool(self.requests and block.header.next_epoch)
         )
@@ -100,20 +141,68 @@ class TicketModel:
             self.queues[ticket.call.contract].append((header.height, ticket))
             self.has_new_tickets = True
 
+    def check_postponement(self, transaction: Transaction | None, receipt: Receipt | None) -> bool:
+        """Precedes each entry and each end of a block. Returns whether a postponement was due."""
+        if self.rejection is None:
+            return False
+        (rejected, rejected_receipt, attempt), self.rejection = self.rejection, None
+        charge_us = rejected_receipt.resource_us
+        args = bytes.fromhex(rejected.id) + charge_us.to_bytes(4, "little")
+        expected = ([Call("system", "postpone_ticket", args)], rejected.contract, None, charge_us)
+        actual = None
+        if transaction and receipt:
+            actual = (
+                transaction.calls,
+                transaction.sponsor,
+                receipt.error_code,
+                receipt.charged_us,
+            )
+        template = "the entry after the rejected settlement {}"
+        self.report.require_equal(Promise.OVERFLOW, actual, expected, template, rejected.id)
+        self.keep_ticket(attempt)
+        return True
+
+    def keep_ticket(self, attempt: Attempt) -> None:
+        due_slot = attempt.due_slot + min(2 ** (attempt.index + 1), MAX_RETRY_DELAY_SLOTS)
+        retry = replace(attempt, due_slot=due_slot, index=attempt.index + 1)
+        heappush(self.retries[attempt.ticket.call.contract], retry)
+
+    def take_attempt(self, header: Header, contract: str, *, has_allowance: bool) -> Attempt | None:
+        """Removes the only attempt of `contract` that can be next."""
+        queue, retries = self.queues[contract], self.retries[contract]
+        next_slot = queue[0][1].commit_slot if queue else header.slot
+        if retries and has_allowance and retries[0].due_slot <= next_slot:
+            self.report.coverage["retries of tickets"] += 1
+            return heappop(retries)
+        if not queue:
+            return None
+        height, ticket = queue.popleft()
+        self.report.coverage[f"settlements after {min(header.height - height, 3)} blocks"] += 1
+        return Attempt(ticket.commit_slot, ticket.id, 0, ticket, self.seeds.get(height, b""))
+
     def apply_draw_entry(
-        self, header: Header, transaction: Transaction, terms: DrawTerms, receipt: Receipt
+        self,
+        header: Header,
+        transaction: Transaction,
+        terms: DrawTerms,
+        receipt: Receipt,
+        *,
+        has_allowance: bool = True,
     ) -> None:
-        report = self.report
-        bill = (receipt.cpu_us, receipt.resource_us, receipt.has_overdraft)
-        report.require_equal(
-            Promise.DEFERRED_DRAWS, bill, (0, 0, False), "{}: the bill", transaction.id
-        )
-        if transaction.contract == "system":
+        """`has_allowance` tells whether the account of the entry's contract has any left."""
+        report, contract = self.report, transaction.contract
+        is_sponsored = header.protocol_version >= SPONSORED_VERSION and contract != "system"
+        bill = (receipt.cpu_us, 0 if is_sponsored else receipt.charged_us, transaction.sponsor)
+        expected = (0, 0, contract if is_sponsored else None)
+        report.require_equal(Promise.DEFERRED_DRAWS, bill, expected, "{}: the bill", transaction.id)
+        if contract == "system":
             self.apply_seed(transaction, terms)
-        elif queue := self.queues[transaction.contract]:
-            height, ticket = queue.popleft()
-            report.coverage[f"settlements after {min(header.height - height, 3)} blocks"] += 1
-            self.check_settlement(transaction, receipt, ticket, self.seeds.get(height, b""))
+        elif attempt := self.take_attempt(header, contract, has_allowance=has_allowance):
+            self.check_settlement(transaction, receipt, attempt)
+            if is_sponsored and receipt.outcome == "rejected":
+                self.rejection = (transaction, receipt, attempt)
+            elif is_sponsored and receipt.error_code:
+                self.keep_ticket(attempt)
         else:
             report.require(Promise.DEFERRED_DRAWS, False, "{} has no ticket", transaction.id)
 
@@ -132,11 +221,13 @@ class TicketModel:
         self.seeds[height] = seed
 
     def check_settlement(
-        self, transaction: Transaction, receipt: Receipt, ticket: Ticket, seed: bytes
+        self, transaction: Transaction, receipt: Receipt, attempt: Attempt
     ) -> None:
+        ticket = attempt.ticket
+        terms = DrawTerms(ticket.id, attempt.seed, ticket.max_fuel, ticket.caller, attempt.index)
         call = Call(transaction.contract, transaction.action, transaction.args)
         actual: tuple[object, ...] = (transaction.sender, call, transaction.draw)
-        expected = (ticket.sender, ticket.call, DrawTerms(ticket.id, seed, ticket.max_fuel))
+        expected = (ticket.sender, ticket.call, terms)
         template = "the settlement {}"
         self.report.require_equal(Promise.DEFERRED_DRAWS, actual, expected, template, ticket.id)
         is_running = transaction.contract not in self.paused
@@ -154,7 +245,8 @@ class TicketModel:
 
         `public_key` is that of the block's producers, or None if they have no draw keys.
         """
-        self.public_key = public_key
+        self.check_postponement(None, None)
+        self.public_key, self.final_slot = public_key, header.slot
         if header.height == 0:
             self.chain_id = header.parent_id
         if header.protocol_version < FIRST_PROTOCOL_VERSION:
@@ -178,6 +270,13 @@ class TicketModel:
         return is_postponed
 
     def check_end(self, final_height: int) -> None:
+        for contract, retries in self.retries.items():
+            if retries and contract not in self.paused:
+                is_recent = self.final_slot - retries[0].due_slot < MAX_FINAL_AGE_BLOCKS
+                template = "the failed ticket {} was not retried"
+                self.report.require(
+                    Promise.DEFERRED_DRAWS, is_recent, template, retries[0].ticket_id
+                )
         for contract, queue in self.queues.items():
             if queue and contract not in self.paused:
                 height, ticket = queue[0]

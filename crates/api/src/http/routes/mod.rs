@@ -20,6 +20,7 @@ mod simulate;
 mod snapshots;
 mod socket;
 mod stream;
+mod tickets;
 mod transactions;
 mod web;
 
@@ -82,6 +83,7 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(contracts::get_abi))
         .routes(routes!(contracts::get_code))
         .routes(routes!(scheduled_calls::list_calls))
+        .routes(routes!(tickets::list_tickets))
         .routes(routes!(rows::list_rows))
         .routes(routes!(rows::get_row))
 }

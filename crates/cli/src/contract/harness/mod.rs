@@ -69,6 +69,10 @@ pub fn serve_requests() -> anyhow::Result<()> {
                 read_frame::<()>(input)?;
                 write_frame(output, &sandbox.bill)
             }
+            RequestKind::TakeAbortingContracts => {
+                read_frame::<()>(input)?;
+                write_frame(output, &std::mem::take(&mut sandbox.aborting_contracts))
+            }
             RequestKind::Execute => {
                 write_frame(output, &sandbox.run_transaction(read_frame(input)?)?)
             }

@@ -4,7 +4,7 @@ mod scheduled_calls;
 mod snapshot;
 mod tickets;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
@@ -47,12 +47,14 @@ pub struct Sandbox {
     /// The `history` and `history_height` of the start, which no `history_seed` changes.
     initial_history: (RecentHistory, u64),
     transaction_count: u64,
-    /// The tickets that are not settled, oldest first.
-    tickets: VecDeque<Ticket>,
+    /// One for each ticket that is not settled. The first attempts are in the order of their commits.
+    tickets: Vec<tickets::Attempt>,
     /// Of the latest transaction.
     pub diagnostics: protocol::Diagnostics,
     pub bill: testing::Bill,
     pub failed_call_index: Option<u8>,
+    /// See [`protocol::RequestKind::TakeAbortingContracts`].
+    pub aborting_contracts: Vec<meterchain_sdk::Name>,
     /// Of the next transaction that the test sends.
     pub envelope: protocol::Envelope,
     /// Holds the state of a snapshot.
@@ -84,10 +86,11 @@ impl Sandbox {
             initial_history: Default::default(),
             _scratch: None,
             transaction_count: 0,
-            tickets: VecDeque::new(),
+            tickets: Vec::new(),
             diagnostics: protocol::Diagnostics::default(),
             bill: testing::Bill::default(),
             failed_call_index: None,
+            aborting_contracts: Vec::new(),
             envelope: protocol::Envelope::default(),
         })
     }
@@ -108,7 +111,9 @@ impl Sandbox {
         // The build of an index that is already complete ends at its first step.
         let builds = abi.indexes().iter().map(|index| (contract, index.action));
         self.pending_builds.extend(builds);
+        let previous = read_contract(&self.state, &contract)?;
         if let Some(limits) = self.epoch.get_rules()?.engine.draw_limits
+            && previous.is_none()
             && read_draw_limit(&self.state, &contract)?.is_none()
         {
             self.write_values([(
@@ -119,7 +124,7 @@ impl Sandbox {
         self.abis.insert(contract, abi);
         let record = ContractRecord {
             latest_deployment_slot: 0,
-            is_paused: false,
+            is_paused: previous.is_some_and(|record| record.is_paused),
             versions: vec![ContractVersion {
                 activation_slot: 0,
                 code_hash,
@@ -208,7 +213,14 @@ impl Sandbox {
 
     /// Does what `contract deploy` does, in the block at `height`.
     fn build_pending_indexes(&mut self, height: u64, time_us: u64, seed: u64) -> Result<()> {
-        while let Some(&(contract, action)) = self.pending_builds.first() {
+        // A paused contract builds its indexes once it is resumed.
+        let mut builds = Vec::new();
+        for &(contract, action) in self.pending_builds.iter().rev() {
+            let is_paused =
+                read_contract(&self.state, &contract)?.is_some_and(|record| record.is_paused);
+            builds.extend((!is_paused).then_some((contract, action)));
+        }
+        while let Some(&build @ (contract, action)) = builds.last() {
             let contract = meterchain_sdk::Name::new(contract.as_str());
             let execution = self.execute_request(protocol::Transaction {
                 sender: contract,
@@ -226,7 +238,8 @@ impl Sandbox {
                 bail!("building an index of {contract} failed with {error} {logs:?}");
             }
             if execution.return_value == encode(&true) {
-                self.pending_builds.pop_first();
+                self.pending_builds.remove(&build);
+                builds.pop();
             }
         }
         Ok(())
@@ -340,14 +353,18 @@ impl Sandbox {
 
     /// Also takes the tickets of `output`.
     fn describe_execution(&mut self, output: TransactionOutput) -> protocol::Execution {
-        (self.tickets).extend(output.receipt.events.iter().filter_map(Ticket::from_event));
+        let tickets = output.receipt.events.iter().filter_map(Ticket::from_event);
+        self.tickets.extend(tickets.map(Into::into));
         let warnings = output.find_draw_warnings();
         let receipt = output.receipt;
+        let convert_name = |name: Name| meterchain_sdk::Name::new(name.as_str());
         let abort_code = match receipt.error_code {
-            Some(ErrorCode::Aborted { code, .. }) => Some(code),
+            Some(ErrorCode::Aborted { contract, code }) => {
+                self.aborting_contracts.push(convert_name(contract));
+                Some(code)
+            }
             _ => None,
         };
-        let convert_name = |name: Name| meterchain_sdk::Name::new(name.as_str());
         protocol::Execution {
             outcome: match receipt.outcome() {
                 Outcome::Executed => testing::Outcome::Executed,
@@ -393,5 +410,26 @@ fn create_unlimited_account() -> Account {
         threshold: 1,
         keys: Vec::new(),
         ..Default::default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_first_deployment_gets_the_default_draw_limit() {
+        let mut sandbox = Sandbox::from_state(State::empty()).unwrap();
+        let genesis_key = state_key::contract(&"genesis".parse().unwrap());
+        (sandbox.write_values([(genesis_key, encode(&ContractRecord::default()))])).unwrap();
+        for (name, expected) in [("genesis", None), ("new", Some(16_000_000))] {
+            let deployment = protocol::Deployment {
+                contract: meterchain_sdk::Name::new(name),
+                code: include_bytes!("../../../../../contracts/counter/counter.wasm").to_vec(),
+            };
+            sandbox.deploy_contract(deployment).unwrap();
+            let limit = read_draw_limit(&sandbox.state, &name.parse().unwrap());
+            assert_eq!(limit.unwrap(), expected);
+        }
     }
 }

@@ -5,11 +5,11 @@ use std::time::Duration;
 use meterchain_chain::{BlockBuilder, ChainState};
 use meterchain_leader::capacity::{Step, StepDecision};
 use meterchain_leader::scheduler::RemainingBudget;
-use meterchain_leader::turn::{BlockLimit, HashingSchedule, SizeLimits, compute_pause};
+use meterchain_leader::turn::{BlockLimit, HashingSchedule, SizeLimits, UsedShares, compute_pause};
 use meterchain_mempool::Mempool;
 use meterchain_platform::{NodeEvent, emit_event};
 use meterchain_types::timing::{SEAL_LAG, STEP_TIME};
-use meterchain_types::{Block, BlockContext, Hash, LocalFault, Name};
+use meterchain_types::{Block, BlockContext, Hash, LocalFault, Name, Transaction};
 use tracing::{debug, warn};
 
 use super::BuildPlan;
@@ -42,6 +42,8 @@ pub(in crate::ledger) struct Build {
     tickets: Option<TicketSettler>,
     /// The time spent on seeds and settlements.
     settlement_time: Duration,
+    /// The fractions of the block's budgets that they have taken.
+    settlement_share: UsedShares,
     feedback: StreamFeedback,
     timers: TimerSource,
     limits: SizeLimits,
@@ -111,6 +113,7 @@ impl Build {
             limits: SizeLimits::new(builder.get_usage()),
             tickets: TicketSettler::start(&services.seed_shares, mesh, parent, &builder)?,
             settlement_time: Duration::ZERO,
+            settlement_share: UsedShares::default(),
             parent_height: parent.header.height,
             fuel_per_slot: parent.epoch.parameters.fuel_per_slot,
             builder,
@@ -227,17 +230,19 @@ impl Build {
             emit_event(NodeEvent::TransactionsExecuted { count: 1 });
             self.is_closed
                 || self.timers.get_uptime() >= end_time.min(scheduled_end_time)
-                || self.limits.find_reached(usage).is_some()
+                || !self.limits.admits_scheduled_call(usage)
                 || self.limits.get_used_bytes(usage) >= self.step_end_bytes
         })?;
-        if has_more && !self.is_full() && self.timers.get_uptime() < scheduled_end_time {
+        let has_room =
+            !self.is_full() && self.limits.admits_scheduled_call(self.builder.get_usage());
+        if has_more && has_room && self.timers.get_uptime() < scheduled_end_time {
             return Ok(true);
         }
         self.builder.finish_scheduled_calls().map(|()| false)
     }
 
     /// Returns whether settlements are left for the next step. Under a backlog they get as much time
-    /// as transactions do.
+    /// as transactions do, and they never get more than half of the budgets.
     fn settle_tickets(
         &mut self,
         has_backlog: bool,
@@ -252,15 +257,24 @@ impl Build {
         let start_time = self.timers.get_uptime();
         let time_until_seal = seal_time.saturating_sub(start_time);
         let costs = self.mempool.get_cost_ledger();
-        let is_admitted = |settlement: &_| costs.admits_settlement(settlement, time_until_seal);
+        let (start_usage, earlier_share) = (self.builder.get_usage(), self.settlement_share);
+        let compute_share = |usage| self.limits.add_shares(earlier_share, start_usage, usage);
+        let is_admitted = |settlement: &Transaction| {
+            let max_fuel = (settlement.options.draw.as_ref()).map_or(0, |terms| terms.max_fuel);
+            // One that alone can pass that half leaves every other block to transactions.
+            (max_fuel <= self.fuel_per_slot / 2 || self.parent_height.is_multiple_of(2))
+                && costs.admits_settlement(settlement, time_until_seal)
+        };
         let has_settlements = tickets.execute_step(&mut self.builder, is_admitted, |usage| {
             self.limits.find_reached(usage).is_some()
                 || self.limits.is_ahead_of_pace(usage, time_until_seal)
                 || self.limits.get_used_bytes(usage) >= self.step_end_bytes
                 || self.timers.get_uptime() >= end_time
+                || compute_share(usage).is_above_half(time_until_seal)
         })?;
         self.settlement_time += self.timers.get_uptime() - start_time;
-        Ok(has_settlements)
+        self.settlement_share = compute_share(self.builder.get_usage());
+        Ok(has_settlements && !self.settlement_share.is_above_half(time_until_seal))
     }
 
     /// Tells the capacity estimate about the entries of the step that began at `start_time`.

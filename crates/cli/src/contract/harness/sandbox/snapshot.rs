@@ -11,6 +11,7 @@ use meterchain_storage::snapshot::{SnapshotFile, import_state};
 use meterchain_types::{Commitment, get_block_time_us};
 
 use super::Sandbox;
+use super::tickets::Attempt;
 use crate::replay::ScratchStore;
 
 impl Sandbox {
@@ -25,7 +26,17 @@ impl Sandbox {
 
         let mut sandbox = Self::from_state(head.state.with_commitment(Commitment::Ordered)?)?;
         sandbox.epoch.parameters = head.epoch.parameters.clone();
-        sandbox.tickets = head.list_pending_tickets()?.into();
+        sandbox.tickets = Vec::from_iter(head.list_pending_tickets()?.into_iter().map(Into::into));
+        sandbox.tickets.extend(
+            head.list_failed_tickets()?
+                .into_iter()
+                .map(|failed| Attempt {
+                    ticket: failed.ticket,
+                    index: failed.attempt_count,
+                    slot: failed.due_slot,
+                    seed: Some(failed.seed),
+                }),
+        );
         sandbox.initial_history = (head.history, header.height + 1);
         (sandbox.history, sandbox.history_height) = sandbox.initial_history.clone();
         for (name, record) in list_contracts(&head.state, usize::MAX)? {

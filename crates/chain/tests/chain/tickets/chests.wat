@@ -1,0 +1,47 @@
+;; `buy` takes a stake and commits a ticket, whose settlement `open` pays it. `chests.rs` replaces the
+;; words in capitals. Memory: 0 names, 32 counter, 40 draw, 48 caller, 96 the ticket's arguments.
+(module
+  (import "meterchain" "read_args" (func $read_args (param i32 i32) (result i32)))
+  (import "meterchain" "set_return_value" (func $set_return_value (param i32 i32)))
+  (import "meterchain" "defer_draw" (func $defer_draw (param i32 i32 i32 i32 i64)))
+  (import "meterchain" "draw_random" (func $draw_random (param i32 i32)))
+  (import "meterchain" "get_row" (func $get_row (param i32 i32 i32 i32) (result i32)))
+  (import "meterchain" "set_row" (func $set_row (param i32 i32 i32 i32)))
+  (import "meterchain" "get_caller" (func $get_caller (param i32 i32) (result i32)))
+  (import "meterchain" "emit_event" (func $emit_event (param i32 i32 i32 i32)))
+  (import "meterchain" "abort" (func $abort (param i32)))
+  (import "meterchain" "abort_overflow" (func $abort_overflow))
+  (import "meterchain" "schedule_call" (func $schedule_call (param i32 i32 i64 i64 i32 i32)))
+  (import "meterchain" "call_contract" (func $call_contract (param i32 i32 i32 i32 i32 i32) (result i32)))
+  (memory MEMORY_PAGES)
+  (data (i32.const 0) "openbuychestsotherping")
+  (data (i32.const 1024) "PADDING")
+
+  ;; Adds 1 to the row whose key is the byte at `key`.
+  (func $increment (param $key i32)
+    (i64.store (i32.const 32) (i64.const 0))
+    (drop (call $get_row (local.get $key) (i32.const 1) (i32.const 32) (i32.const 8)))
+    (i64.store (i32.const 32) (i64.add (i64.load (i32.const 32)) (i64.const 1)))
+    (call $set_row (local.get $key) (i32.const 1) (i32.const 32) (i32.const 8)))
+  (func $spin (param $count i32)
+    (loop (br_if 0 (local.tee $count (i32.sub (local.get $count) (i32.const 1))))))
+
+  (func (export "buy")
+    (call $increment (i32.const 4))
+    (call $defer_draw (i32.const 0) (i32.const 4) (i32.const 96) (i32.const ARGUMENT_BYTES) (i64.const 200000)))
+  (func (export "buy_nested")
+    (drop (call $call_contract (i32.const 7) (i32.const 6) (i32.const 4) (i32.const 3) (i32.const 0) (i32.const 0))))
+  ;; Its arguments are the key and the slot.
+  (func (export "schedule")
+    (drop (call $read_args (i32.const 96) (i32.const 16)))
+    (call $schedule_call (i32.const 4) (i32.const 3) (i64.load (i32.const 96)) (i64.load (i32.const 104)) (i32.const 0) (i32.const 0)))
+  (func (export "ping"))
+
+  (func (export "open") (local $length i32)
+    (if (i32.lt_u (call $read_args (i32.const 96) (i32.const 8)) (i32.const ARGUMENT_BYTES))
+      (then (call $abort (i32.const 1))))
+    (call $draw_random (i32.const 40) (i32.const 8))
+    (call $increment (i32.const 0))
+    (if (i32.gt_s (local.tee $length (call $get_caller (i32.const 48) (i32.const 32))) (i32.const 0))
+      (then (call $set_return_value (i32.const 48) (local.get $length))))
+    (if (i32.lt_u (i32.load8_u (i32.const 40)) (i32.const WIN_BOUND)) (then ON_WIN))))
