@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meterchain_storage::HistoryStore;
+use meterchain_storage::{HistoryStore, TrustAnchor};
 use meterchain_types::{
     Certificate, EpochConfig, FinalBlock, Lineage, SignedTransaction, get_encoded_length,
 };
@@ -26,7 +26,7 @@ use crate::sync::{
 };
 use crate::{
     BranchConflict, Host, LineageOffer, LocalStatus, NetworkConfig, NetworkStatus, Runtime,
-    StartError,
+    SeedAnswer, StartError,
 };
 
 /// The running network layer. Only the async methods wait for a peer.
@@ -168,6 +168,15 @@ impl Network {
         sender: mpsc::Sender<Vec<FinalBlock>>,
     ) {
         fetch_earlier_blocks(context, self.shared.clone(), survey, heights, sender).await;
+    }
+
+    /// Returns the answer of each seed that gives a valid one.
+    pub async fn query_seeds(
+        &self,
+        context: &impl Runtime,
+        anchor: &TrustAnchor,
+    ) -> Vec<SeedAnswer> {
+        crate::query_seeds(context, &self.shared.config, anchor).await
     }
 
     /// Returns the recoveries on the node's branch.

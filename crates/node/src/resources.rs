@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use meterchain_api::{Api, SyncReport};
+use meterchain_api::SyncReport;
 use meterchain_chain::ChainState;
 use meterchain_crypto::ProducerKeys;
 use meterchain_platform::{Clocks, PeerFilter, WorkerPool};
@@ -22,26 +22,12 @@ pub trait NodeListener: Send + Sync {
     /// Takes a follower's newest final blocks as soon as they are verified, before their replay.
     fn publish_certified(&self, block: &FinalBlock);
 
+    /// Takes note of a recovery that abandons the node's blocks, and whose signers were the operator's
+    /// keys at an earlier block only. It is genuine only if the node's branch has ended.
+    fn report_disputed_branch(&self);
+
     /// Takes the node's position whenever it may have changed.
     fn publish_sync_report(&self, report: SyncReport);
-}
-
-impl NodeListener for Api {
-    fn publish_final(&self, block: &FinalBlock, state: &ChainState) {
-        Api::publish_final(self, block, state);
-    }
-
-    fn release_blocks(&self) {
-        Api::release_blocks(self);
-    }
-
-    fn publish_certified(&self, block: &FinalBlock) {
-        Api::publish_certified(self, block);
-    }
-
-    fn publish_sync_report(&self, report: SyncReport) {
-        Api::publish_sync_report(self, report);
-    }
 }
 
 /// What a node gets from its machine. A simulation supplies its own of each.

@@ -156,7 +156,14 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             self.resources.history.clone(),
             self.status.final_state.subscribe(),
         );
-        let task = check_lineage_offers(network.clone(), trust_anchor, history, final_state);
+        let task = check_lineage_offers(
+            self.context.child("seed_query"),
+            network.clone(),
+            self.listener.clone(),
+            trust_anchor,
+            history,
+            final_state,
+        );
         self.tasks.spawn_dedicated("lineage_offers", task);
         let task = self.metrics.relay.clone().track_status(network.subscribe());
         self.tasks.spawn_shared("relay_metrics", task.map(Ok));

@@ -1,7 +1,8 @@
-//! Withholds the blocks of a node that started empty, until it has seen their branch advance.
+//! Withholds the blocks of a node whose branch may be abandoned, until it has seen that branch advance.
 //!
-//! Its only source can have missed a recovery, and a halted chain looks the same. A marker file keeps
-//! that doubt across restarts.
+//! The only source of a node that started empty can have missed a recovery, and a halted chain looks the
+//! same. A stale node cannot tell whether a recovery with the operator's earlier keys is genuine. A marker
+//! file keeps either doubt across restarts.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -17,41 +18,73 @@ const MARKER_FILE_NAME: &str = "unconfirmed";
 /// Creates the marker if `data_directory` has no history, before any block is fetched.
 pub(crate) fn mark_empty_directory(data_directory: &Path) -> std::io::Result<()> {
     if (fs::read_dir(data_directory.join("history"))?.next()).is_none() {
-        File::create(data_directory.join(MARKER_FILE_NAME))?;
-        File::open(data_directory)?.sync_all()?;
+        create_marker(&data_directory.join(MARKER_FILE_NAME))?;
     }
     Ok(())
 }
 
-/// Passes everything to the API, but reports a starting node with a marker and with blocks as
-/// [`SyncPhase::Unconfirmed`].
-pub(crate) struct ConfirmingListener {
-    api: Api,
-    marker: Mutex<Option<Marker>>,
+fn create_marker(path: &Path) -> std::io::Result<()> {
+    File::create(path)?;
+    File::open(path.with_file_name("."))?.sync_all()
 }
 
-struct Marker {
-    path: PathBuf,
+/// Passes everything to the API, but reports a node with either doubt as [`SyncPhase::Unconfirmed`].
+pub(crate) struct ConfirmingListener {
+    api: Api,
+    marker_path: PathBuf,
+    branch: Mutex<BranchStatus>,
+}
+
+struct BranchStatus {
+    has_marker: bool,
     has_blocks: bool,
+    /// Whether no block has followed a call of [`NodeListener::report_disputed_branch`].
+    is_disputed: bool,
+    last_report: SyncReport,
 }
 
 impl ConfirmingListener {
     pub fn new(api: Api, data_directory: &Path, final_height: u64) -> std::io::Result<Self> {
-        let (path, has_blocks) = (data_directory.join(MARKER_FILE_NAME), final_height > 0);
-        let marker = Mutex::new(path.try_exists()?.then_some(Marker { path, has_blocks }));
-        let listener = Self { api, marker };
-        listener.publish_sync_report(SyncPhase::Starting.into());
+        let marker_path = data_directory.join(MARKER_FILE_NAME);
+        let branch = Mutex::new(BranchStatus {
+            has_marker: marker_path.try_exists()?,
+            has_blocks: final_height > 0,
+            is_disputed: false,
+            last_report: SyncPhase::Starting.into(),
+        });
+        let listener = Self {
+            api,
+            marker_path,
+            branch,
+        };
+        listener.publish_status(&mut listener.branch.lock());
         Ok(listener)
+    }
+
+    fn publish_status(&self, branch: &mut BranchStatus) {
+        let mut report = branch.last_report.clone();
+        if branch.has_marker && report.phase.has_caught_up() && !branch.is_disputed {
+            branch.has_marker = false;
+            if let Err(error) = fs::remove_file(&self.marker_path) {
+                tracing::warn!("cannot delete {}: {error}", self.marker_path.display());
+            }
+        }
+        let applies_blocks = report.phase == SyncPhase::Starting || report.phase.has_caught_up();
+        if branch.has_marker && branch.has_blocks && applies_blocks {
+            report.phase = SyncPhase::Unconfirmed;
+        }
+        self.api.publish_sync_report(report);
     }
 }
 
 impl NodeListener for ConfirmingListener {
     fn publish_final(&self, block: &FinalBlock, state: &ChainState) {
-        if let Some(marker) = self.marker.lock().as_mut()
-            && !std::mem::replace(&mut marker.has_blocks, true)
-        {
-            self.api.publish_sync_report(SyncPhase::Unconfirmed.into());
+        let mut branch = self.branch.lock();
+        if branch.is_disputed || !branch.has_blocks {
+            (branch.has_blocks, branch.is_disputed) = (true, false);
+            self.publish_status(&mut branch);
         }
+        drop(branch);
         self.api.publish_final(block, state);
     }
 
@@ -63,18 +96,21 @@ impl NodeListener for ConfirmingListener {
         self.api.publish_certified(block);
     }
 
-    fn publish_sync_report(&self, mut report: SyncReport) {
-        let mut marker = self.marker.lock();
-        if let Some(Marker { path, .. }) = marker.take_if(|_| report.phase.has_caught_up())
-            && let Err(error) = fs::remove_file(&path)
-        {
-            tracing::warn!("cannot delete {}: {error}", path.display());
+    fn report_disputed_branch(&self) {
+        let mut branch = self.branch.lock();
+        if branch.is_disputed || !self.api.is_stale() {
+            return;
         }
-        if report.phase == SyncPhase::Starting
-            && marker.as_ref().is_some_and(|marker| marker.has_blocks)
-        {
-            report.phase = SyncPhase::Unconfirmed;
+        (branch.is_disputed, branch.has_marker) = (true, true);
+        if let Err(error) = create_marker(&self.marker_path) {
+            tracing::warn!("cannot create {}: {error}", self.marker_path.display());
         }
-        self.api.publish_sync_report(report);
+        self.publish_status(&mut branch);
+    }
+
+    fn publish_sync_report(&self, report: SyncReport) {
+        let mut branch = self.branch.lock();
+        branch.last_report = report;
+        self.publish_status(&mut branch);
     }
 }

@@ -117,6 +117,11 @@ impl Checker {
         self.states.last().unwrap()
     }
 
+    /// Returns the ids of the final blocks, by height.
+    pub fn list_block_ids(&self) -> Vec<Hash> {
+        self.states.iter().map(|state| state.header.id()).collect()
+    }
+
     pub fn is_final(&self, id: &TransactionId) -> bool {
         self.final_transactions.contains(id)
     }

@@ -11,6 +11,7 @@ mod client;
 mod cluster;
 mod coin;
 mod downlink;
+mod history;
 mod machine;
 #[cfg(test)]
 mod mesh_tests;
@@ -35,6 +36,7 @@ use tracing_subscriber::filter::Targets;
 
 pub use byzantine::{Attack, ExtremeMessages, VotingStyle};
 pub use coin::LosingPath;
+pub use history::Retention;
 pub use scenario::{DiskFault, Fault, Scenario, ScheduledFault, TicketLoad};
 pub use topology::{RegionPair, Topology};
 

@@ -21,6 +21,9 @@ use parking_lot::Mutex;
 
 use crate::addresses::{MESH_PORT, RELAY_PORT, get_machine_address};
 use crate::checker::SharedChecker;
+use crate::history::{
+    MemoryArchive, PACK_BLOCK_COUNT, Retention, join_and_backfill, pack_and_archive,
+};
 use crate::machine::Machine;
 use crate::runtime::ProcessContext;
 use crate::scenario::Scenario;
@@ -77,6 +80,10 @@ impl NodeListener for CheckingListener {
 
     fn release_blocks(&self) {}
 
+    fn report_disputed_branch(&self) {
+        panic!("{} has seen a recovery", self.machine.name);
+    }
+
     fn publish_certified(&self, FinalBlock { block, .. }: &FinalBlock) {
         let lag = block
             .header
@@ -122,15 +129,24 @@ impl NodeProcess {
         scenario: &Scenario,
         genesis: &Genesis,
         checker: &SharedChecker,
+        retention: Option<(Retention, &Arc<MemoryArchive>)>,
     ) -> anyhow::Result<Self> {
-        let config = create_config(machine, scenario);
+        let mut config = create_config(machine, scenario);
         let disk = machine.get_disk();
-        let history_config = HistoryConfig {
+        let mut history_config = HistoryConfig {
             segment_bytes: SEGMENT_BYTES,
             min_free_bytes: 0,
             ..HistoryConfig::default()
         };
-        let history = HistoryStore::open(Arc::new(disk.history), history_config)?;
+        let mut archive = None;
+        if let Some((retention, objects)) = retention {
+            retention.edit_config(&mut config);
+            history_config.pack_block_count = PACK_BLOCK_COUNT;
+            history_config.retention_bytes = config.get_retention_bytes();
+            archive = config.archive.is_some().then(|| objects.open_archive());
+        }
+        let history =
+            HistoryStore::open_with_archive(Arc::new(disk.history), history_config, archive)?;
         let resources = NodeResources {
             producer_keys: config
                 .producer
@@ -181,7 +197,8 @@ impl NodeProcess {
             checker: checker.clone(),
             status: status.clone(),
             required_height,
-            uses_snapshots: scenario.uses_snapshots(machine.index)
+            uses_snapshots: retention.is_some()
+                || scenario.uses_snapshots(machine.index)
                 || scenario.list_key_holders().contains(&machine.index),
         });
         let (admission, mempool, metrics) = (
@@ -191,7 +208,16 @@ impl NodeProcess {
         );
         let request_context = context.child("api");
         let is_authorization_pending = disk.is_authorization_pending;
+        let maintained_history = retention.map(|_| history.clone());
         let task = context.spawn(|context| async move {
+            if let Some(history) = maintained_history {
+                let (network, status) = (node.network.clone(), listener.status.clone());
+                let packed_history = history.clone();
+                (context.child("packer"))
+                    .spawn(|context| pack_and_archive(context, packed_history));
+                (context.child("joiner"))
+                    .spawn(|context| join_and_backfill(context, history, network, status));
+            }
             if is_authorization_pending.load(Ordering::Relaxed) {
                 let epoch = node.final_state().epoch.epoch;
                 authorize_voting(&context.child("operator"), epoch, 0)
@@ -212,6 +238,12 @@ impl NodeProcess {
             metrics,
             task,
         })
+    }
+
+    /// Returns what `/health/ready` would.
+    pub fn is_ready(&self) -> bool {
+        let first_height = self.history.get_first_height().unwrap().unwrap_or(0);
+        self.status.lock().is_ready && first_height <= self.history.get_required_height()
     }
 
     /// Returns how many replayed branches this process has abandoned.

@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::addresses::{MESH_PORT, get_machine_address, get_machine_name};
 use crate::cluster::studio::add_studio;
 use crate::coin::add_coin_contract;
-use crate::{Attack, ExtremeMessages, LosingPath, Topology, VotingStyle};
+use crate::{Attack, ExtremeMessages, LosingPath, Retention, Topology, VotingStyle};
 
 pub(crate) const PLAYER_COUNT: usize = 8;
 /// The players that send padded calls. Fewer would each exceed a sender's share of the light lane.
@@ -122,6 +122,9 @@ pub enum Fault {
     ProducerChange,
     /// The operator stops the nodes, runs `chain resume` and starts them when the fault ends.
     OperatorResume,
+    /// The operator stops the nodes, changes their retention and starts them when the fault ends.
+    #[strum(to_string = "retention_change")]
+    RetentionChange(Retention),
     /// No block may become final.
     ExpectedHalt,
 }
@@ -195,6 +198,8 @@ pub struct Scenario {
     pub tickets: Option<TicketLoad>,
     /// Whether players keep scheduling calls.
     pub has_timers: bool,
+    /// The first retention of each machine. If empty, no node packs, prunes or fetches earlier blocks.
+    pub retentions: Vec<Retention>,
     /// The schedule.
     pub faults: Vec<ScheduledFault>,
 }
@@ -224,6 +229,7 @@ impl Scenario {
             has_studio: false,
             tickets: None,
             has_timers: false,
+            retentions: Vec::new(),
             faults: Vec::new(),
         }
     }

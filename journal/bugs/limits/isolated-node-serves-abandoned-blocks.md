@@ -6,7 +6,7 @@ Status: a [stated limit](../../../docs/reference/limits.md).
 
 **Symptom.** A node that a recovery did not empty answers from the abandoned branch, marked as stale, until it
 reaches a peer of the resumed chain. Since
-[incarnations](../../decisions/consensus/incarnations.md), any such peer suffices, unless the operator's keys changed in the lost blocks.
+[incarnations](../../decisions/consensus/incarnations.md), any such peer suffices, [even if the operator's keys changed](../fixed/recovery/changed-keys-leave-abandoned-blocks.md) in the lost blocks.
 
 **Cause.** The node's disk and inputs are the same as during a partition or a halt, where stale answers are
 documented.

@@ -272,3 +272,80 @@ fn known_issue_node_without_peers_serves_no_abandoned_block() {
         "known issue: a node without peers serves abandoned blocks"
     );
 }
+
+/// Returns a stopped devnet whose operator has replaced its key. `f0` has a snapshot from after that,
+/// `f1` is empty, and `s0` has a recovery from before it.
+fn create_recovery_with_replaced_key() -> TestDevnet {
+    let devnet = TestDevnet::start("--producers 1 --standbys 1 --followers 2 --accounts 1");
+    let height = export_blocks(&devnet, "backup.blocks", 1);
+    let key = devnet.run_json("key generate new.key")["public_key"].take();
+    let key = key.as_str().unwrap();
+    devnet.run_json(&format!(
+        "account rotate-keys operator --devnet net --public-key {key}"
+    ));
+    devnet.wait_for_height("p0", devnet.get_height("p0") + 2);
+    let url = devnet.get_url("p0");
+    devnet.run_json(&format!(
+        "snapshot export --url {url} --output state.snapshot"
+    ));
+    devnet.run_verb("kill p0");
+    for name in ["s0", "f0", "f1"] {
+        devnet.wipe_node(name);
+    }
+    devnet.run_json("snapshot import --config net/nodes/f0/config.toml state.snapshot");
+    let config = "--config net/nodes/s0/config.toml";
+    devnet.run_json(&format!("blocks import {config} backup.blocks"));
+    devnet.run_json(&format!("chain resume {config} --height {height}"));
+    devnet
+}
+
+fn set_seed(devnet: &TestDevnet, name: &str, seed_name: &str) {
+    let address = devnet.load_config(seed_name).relay.listen_address;
+    devnet.edit_config(name, |config| {
+        config.relay.seeds = vec![address.to_string()]
+    });
+}
+
+#[test]
+fn empty_node_follows_no_recovery_that_its_seeds_refuse() {
+    let devnet = create_recovery_with_replaced_key();
+    // It takes no snapshot, so it stays empty.
+    devnet.edit_config("f1", |config| config.storage.archive = true);
+    set_seed(&devnet, "f1", "f0");
+    set_seed(&devnet, "s0", "f1");
+    for name in ["f0", "f1", "s0"] {
+        start_node(&devnet, name);
+    }
+    wait_until("f1 has judged the recovery", || {
+        let log = devnet.read_file("net/nodes/f1/node.log");
+        assert!(
+            !log.contains("the chain was resumed"),
+            "f1 follows the replaced key"
+        );
+        log.contains("refused a peer's incarnation")
+    });
+    let height = start_node(&devnet, "p0");
+    devnet.wait_for_height("f1", height + 2);
+    assert_eq!(devnet.get_json("f1", "/v1/status")["incarnation"], 0);
+}
+
+#[test]
+fn stale_node_withholds_blocks_that_a_recovery_with_earlier_keys_abandons() {
+    let devnet = create_recovery_with_replaced_key();
+    let path = format!("/v1/blocks/{}", start_node(&devnet, "f0"));
+    let read_block = || get_json(&devnet.get_url("f0"), &path);
+    devnet.run_verb("start p0");
+    wait_until("f0 serves its block", || read_block().is_ok());
+    devnet.run_verb("kill p0");
+    set_seed(&devnet, "s0", "f0");
+    start_node(&devnet, "s0");
+    let is_withheld = || read_block().is_err_and(|error| error.code() == Some("not_ready"));
+    wait_until("f0 withholds its block", is_withheld);
+    devnet.run_verb("kill s0 f0");
+    start_node(&devnet, "f0");
+    assert!(is_withheld());
+
+    // A chain that advances was not abandoned.
+    devnet.run_verb("start p0 s0");
+    wait_until("f0 serves its block again", || read_block().is_ok());
+}

@@ -16,6 +16,7 @@ impl Cluster<'_> {
     pub(super) fn set_fault_active(&mut self, scheduled: &ScheduledFault, is_active: bool) {
         set_current_task(&self.machines[scheduled.machine_indexes.first().copied().unwrap_or(0)]);
         tracing::info!(is_active, "{scheduled:?}");
+        self.active_fault_count += if is_active { 1 } else { -1 };
         let head = self.checker.lock().get_head().clone();
         match scheduled.fault {
             Fault::EpochChange if is_active => {
@@ -81,6 +82,10 @@ impl Cluster<'_> {
             let machine = self.machines[index].clone();
             match scheduled.fault {
                 Fault::Crash(disk_fault) => self.set_crashed(index, disk_fault, is_active),
+                Fault::RetentionChange(retention) => {
+                    self.set_crashed(index, DiskFault::Kill, is_active);
+                    self.services[index].retention = Some(retention);
+                }
                 Fault::OperatorResume => {
                     self.set_crashed(index, DiskFault::Kill, is_active);
                     machine
@@ -154,6 +159,7 @@ impl Cluster<'_> {
                 | DiskFault::LostBlocks
         ) {
             service.reported_height = 0;
+            service.stored_heights.clear();
             self.checker.lock().record_disk_replacement(index);
         }
         match disk_fault {

@@ -1,6 +1,7 @@
 //! Runs a scenario's schedule, restarts nodes as a service manager would, and checks recovery.
 
 mod faults;
+mod retention;
 pub(crate) mod studio;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,11 +18,12 @@ use self::studio::Studio;
 use crate::byzantine::ByzantineProducer;
 use crate::checker::SharedChecker;
 use crate::client::{SubmissionLog, TransactionGenerator};
+use crate::history::MemoryArchive;
 use crate::machine::{Conditions, Disk, Machine};
 use crate::node_process::NodeProcess;
 use crate::observation::Monitor;
 use crate::runtime::{ProcessContext, SimulatedNetwork, WakeQueue, set_current_task};
-use crate::{DiskFault, Fault, Scenario, ScheduledFault, TicketLoad};
+use crate::{DiskFault, Fault, Retention, Scenario, ScheduledFault, TicketLoad};
 
 /// The interval between submissions and supervision. It is coprime with the slot length.
 const TICK_MS: u64 = 151;
@@ -54,6 +56,11 @@ struct Service {
     /// The highest height that the node has reported as final with its current disk.
     reported_height: u64,
     backups: Vec<Disk>,
+    retention: Option<Retention>,
+    /// The blocks that the node could read at the last check with its current disk.
+    stored_heights: BTreeSet<u64>,
+    /// The time from which the node has been ready without a block that a peer has.
+    incomplete_since_us: Option<u64>,
 }
 
 pub(crate) struct Cluster<'a> {
@@ -64,6 +71,8 @@ pub(crate) struct Cluster<'a> {
     network: Arc<SimulatedNetwork>,
     machines: Vec<Arc<Machine>>,
     services: Vec<Service>,
+    archive: Arc<MemoryArchive>,
+    active_fault_count: isize,
     process_count: usize,
     /// The machine of the latest [`Fault::IsolatedLeader`].
     isolated_index: usize,
@@ -116,13 +125,18 @@ impl<'a> Cluster<'a> {
             (scenario.has_studio).then(|| Studio::new(genesis.compute_chain_id(), scenario.seed));
         let mut cluster = Self {
             generator: TransactionGenerator::new(genesis.compute_chain_id(), context.random()),
-            services: machines.iter().map(|_| Service::default()).collect(),
+            services: Vec::from_iter(machines.iter().map(|machine| Service {
+                retention: scenario.retentions.get(machine.index).copied(),
+                ..Service::default()
+            })),
             context,
             scenario,
             genesis,
             checker: monitor.checker,
             network: Arc::default(),
             machines,
+            archive: Arc::default(),
+            active_fault_count: 0,
             process_count: 0,
             isolated_index: 0,
             pending_count: 0,
@@ -157,6 +171,9 @@ impl<'a> Cluster<'a> {
             }
         }
         self.check_recovery().await;
+        if !self.scenario.retentions.is_empty() {
+            self.count_lost_blocks();
+        }
         for index in self.scenario.list_honest_machines() {
             self.kill_node(index);
         }
@@ -185,6 +202,8 @@ impl<'a> Cluster<'a> {
     fn apply_step(&mut self, step: Step<'_>) {
         let final_slot = self.checker.lock().get_head().header.slot;
         match step {
+            // The calls of a long halt would only expire.
+            Step::Tick if !self.scenario.retentions.is_empty() && !self.unsent.is_empty() => {}
             Step::Tick => {
                 let missing = self.pending_count + self.unsent.len()..self.scenario.backlog_count;
                 self.unsent
@@ -224,6 +243,7 @@ impl<'a> Cluster<'a> {
 
     /// The node's clients resend what it had accepted, whether or not that has become final.
     fn kill_node(&mut self, index: usize) {
+        self.check_retention();
         let service = &mut self.services[index];
         if let Some(process) = service.process.take() {
             service.reported_height = process.status.lock().final_height;
@@ -269,6 +289,7 @@ impl<'a> Cluster<'a> {
                 self.crash_node(index, DiskFault::PowerLoss);
             }
         }
+        self.check_retention();
         self.check_pools();
         self.send_transactions();
     }
@@ -281,6 +302,9 @@ impl<'a> Cluster<'a> {
             self.scenario,
             &self.genesis,
             &self.checker,
+            self.services[index]
+                .retention
+                .map(|retention| (retention, &self.archive)),
         );
         let service = &mut self.services[index];
         let recovered_height = service
@@ -457,6 +481,7 @@ impl<'a> Cluster<'a> {
                     && process.mempool.get_status() == MempoolStatus::default()
             });
             let has_recovered = recovered_processes.count() == running_count
+                && !(0..self.services.len()).any(|index| self.lacks_blocks_of_peers(index))
                 && self.unsent.is_empty()
                 && self.checker.lock().timers.is_empty()
                 && self.checker.lock().tickets.is_settled();

@@ -9,6 +9,7 @@ mod draws;
 mod faults;
 mod followers;
 mod generated;
+mod history;
 mod long_links;
 mod lost_disks;
 mod lost_regions;
