@@ -1,9 +1,12 @@
 //! Checks that the nodes have a whole range of the history, so that no answer is silently cut.
 
+use std::cmp::Reverse;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use meterchain_client::NodeStatus;
+use futures::future::join_all;
+use meterchain_client::{NodeClient, NodeStatus};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
@@ -67,12 +70,43 @@ pub async fn wait_for_range_end(
     }
 }
 
-/// Returns the height of the oldest block that any node has.
-pub async fn find_first_height(network: &Network, selected: &NodeStatus) -> u64 {
-    if selected.first_height == 0 {
-        return 0;
+/// Returns the longest run of blocks that the nodes have up to the end of a range: `end_slot`, else
+/// `to_height`, else the final height of `selected`.
+pub async fn find_stored_range(
+    network: &Network,
+    selected: &NodeStatus,
+    to_height: Option<u64>,
+    end_slot: Option<u64>,
+) -> anyhow::Result<Range<u64>> {
+    let mut stored = selected.first_height..selected.final_height + 1;
+    if stored.start == 0 {
+        return Ok(stored);
     }
-    (network.client.list_first_heights().await.into_iter()).fold(selected.first_height, u64::min)
+    stored.start =
+        (network.client.list_first_heights().await.into_iter()).fold(stored.start, u64::min);
+    let statuses = join_all(network.client.nodes().iter().map(NodeClient::get_status)).await;
+    let mut ranges = Vec::from_iter(
+        statuses
+            .into_iter()
+            .flatten()
+            .flat_map(|status| status.earlier_ranges),
+    );
+    ranges.sort_by_key(|range| Reverse(range.to_height));
+    for range in ranges {
+        if range.to_height + 1 >= stored.start {
+            stored.start = stored.start.min(range.from_height);
+            continue;
+        }
+        let has_end = match end_slot {
+            Some(slot) => slot <= download_slot(network, range.to_height).await?,
+            None => to_height.is_some_and(|height| height <= range.to_height),
+        };
+        if !has_end {
+            break;
+        }
+        stored = range.from_height..range.to_height + 1;
+    }
+    Ok(stored)
 }
 
 /// Fails unless a history from `first_height` on has every block from `start_slot` on, by default genesis.

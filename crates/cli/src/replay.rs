@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use anyhow::Context;
 use futures::{Stream, StreamExt, stream};
 use meterchain_chain::Chain;
-use meterchain_client::Client;
+use meterchain_client::{Client, Prefetcher};
 use meterchain_platform::WorkerPool;
 use meterchain_storage::{StateConfig, StateStore};
 use meterchain_types::{FinalBlock, Hash};
@@ -58,8 +58,10 @@ pub fn download_blocks(
             .with_context(|| format!("no node provides block {height}"))
     };
     let later_blocks = stream::iter(heights.end() + 1..).then(download_block);
+    let prefetcher = Prefetcher::default();
     stream::iter(heights)
-        .map(download_block)
+        .map(move |height| prefetcher.limit_download(download_block(height)))
         .buffered(PREFETCHED_BLOCK_COUNT)
+        .map(|(block, _permit)| block)
         .chain(later_blocks)
 }

@@ -9,6 +9,7 @@ mod keys;
 mod models;
 mod node_client;
 mod node_url;
+mod prefetch;
 mod row_watch;
 mod scheduled_calls;
 mod socket;
@@ -29,6 +30,7 @@ pub use models::{
     TransactionResult, TransactionStatus,
 };
 pub use node_client::{MAX_BATCH_SIZE, NodeClient, Protocol, encode_transaction};
+pub use prefetch::{PrefetchPermit, Prefetcher};
 pub use row_watch::RowWatch;
 pub use socket::Socket;
 pub use tickets::list_ticket_ids;

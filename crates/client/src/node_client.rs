@@ -21,6 +21,7 @@ use tokio::time::timeout;
 
 use crate::consistency::{ChainView, Consistency};
 use crate::node_url::{NodeUrl, RequestUrl};
+use crate::prefetch::{reserve_bytes, wait_until_oldest};
 use crate::{
     ATTEMPTS_PER_URL, ApiError, ClientError, HeaderPage, HeaderSummary, NodeStatus, Socket,
     TransactionResult,
@@ -123,6 +124,16 @@ impl NodeClient {
     /// Returns the response body of `GET path`. The timeout applies to the headers and to each part of
     /// the body, so a download succeeds on any link that makes progress.
     pub async fn get_bytes(&self, path: &str) -> Result<Bytes, ClientError> {
+        loop {
+            match self.download_within_limit(path).await? {
+                Some(body) => return Ok(body),
+                None => wait_until_oldest().await,
+            }
+        }
+    }
+
+    /// Returns `None` if a [`Prefetcher`](crate::Prefetcher) has no room for the body.
+    async fn download_within_limit(&self, path: &str) -> Result<Option<Bytes>, ClientError> {
         let report_timeout = |_| ClientError::Timeout {
             url: self.url.clone(),
             timeout: self.timeout,
@@ -136,9 +147,12 @@ impl NodeClient {
             .map_err(report_timeout)?
             .map_err(|error| self.create_transport_error(error))?
         {
+            if !reserve_bytes(body.len(), chunk.len()) {
+                return Ok(None);
+            }
             body.extend_from_slice(&chunk);
         }
-        Ok(body.into())
+        Ok(Some(body.into()))
     }
 
     /// Like [`Self::get_json`], with the timeout of [`Self::get_bytes`], for a large response.

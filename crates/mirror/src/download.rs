@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use futures::{StreamExt, TryStreamExt, stream};
+use meterchain_client::Prefetcher;
 use meterchain_export::convert_receipts;
 use meterchain_models::{BlockChanges, BlockReference};
 use meterchain_types::Hash;
@@ -88,15 +89,17 @@ pub async fn download_blocks(
     while !downloader.queue.is_closed() {
         let heights = next_height..=next_height.max(source.client.get_min_height());
         next_height = heights.end() + 1;
+        let prefetcher = Prefetcher::default();
         let mut downloads = stream::iter(heights)
             .map(|height| {
                 // A task of its own progresses while earlier blocks are encoded.
                 let mut task = tokio::task::JoinSet::new();
-                task.spawn(download_block(source.clone(), height));
-                async move { task.join_next().await.expect("the set has a task")? }
+                task.spawn(prefetcher.limit_download(download_block(source.clone(), height)));
+                async move { task.join_next().await.expect("the set has a task") }
             })
             .buffered(PREFETCHED_BLOCK_COUNT);
-        while let Some((height, receipts, changes)) = downloads.try_next().await? {
+        while let Some((download, _permit)) = downloads.try_next().await? {
+            let (height, receipts, changes) = download?;
             let block = downloader.encode_block(height, receipts, changes).await?;
             if !downloader.queue_block(block).await? {
                 break;

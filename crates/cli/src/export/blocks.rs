@@ -5,6 +5,7 @@ use std::ops::Range;
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, stream};
 use meterchain_client::NodeClient;
+use meterchain_client::Prefetcher;
 use meterchain_client::{ClientError, HeaderSummary};
 use meterchain_export::{
     CompleteReceipt, OriginPolicy, ReceiptConverter, Row, RowFilter, Subject, convert_receipts,
@@ -17,7 +18,7 @@ use serde_json::value::RawValue;
 use super::spool::{Column, RowBatch, Spool};
 use crate::history_range::{
     check_range_start, download_block, download_block_id, download_slot, encode_query,
-    find_first_height, is_block_abandoned, resolve_range, wait_for_range_end,
+    find_stored_range, is_block_abandoned, resolve_range, wait_for_range_end,
 };
 use crate::options::Network;
 use crate::time::PastTime;
@@ -112,13 +113,15 @@ impl BlockSelection {
         spool.set_columns(spool_columns);
         let step = (self.filter.topic.as_ref()).map_or(1, |_| SEARCHED_BLOCK_COUNT);
         let end_height = heights.end;
+        let prefetcher = Prefetcher::default();
         let mut batches = stream::iter(heights.clone().step_by(step as usize))
             .map(|height| {
-                self.download_batches(network, subject, height..end_height.min(height + step))
+                let heights = height..end_height.min(height + step);
+                prefetcher.limit_download(self.download_batches(network, subject, heights))
             })
             .buffered(if step == 1 { PREFETCHED_BLOCK_COUNT } else { 1 });
         let (mut previous_id, mut is_one_branch) = (None, true);
-        while is_one_branch && let Some(batch) = batches.next().await {
+        while is_one_branch && let Some((batch, _permit)) = batches.next().await {
             let (rows, link) = batch?;
             heights.start = end_height.min(heights.start + step);
             if let Some(BlockLink { id, parent_id }) = link {
@@ -277,7 +280,7 @@ impl BlockSelection {
             Some(_) => network.select_node().await?,
             None => wait_for_range_end(network, end_slot).await?,
         };
-        let stored = find_first_height(network, &status).await..status.final_height + 1;
+        let stored = find_stored_range(network, &status, self.to_height, end_slot).await?;
         // Each block has its own slot, so no earlier block needs to be read.
         let find_by_slot = |slot: u64| {
             let block_count = status.final_slot.saturating_sub(slot);

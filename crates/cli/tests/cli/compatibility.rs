@@ -83,6 +83,18 @@ fn blocks_below_the_gap_of_format_5_are_served_passed_on_and_joined() {
         "blocks export --url {url} --to-height 255 --output early.blocks"
     ));
 
+    let export = format!("export receipts --url {url} --to-height 100 --output early.csv");
+    devnet.run_command(&export).expect_success();
+    let last_id = expected["transactions"][0]["id"].as_str().unwrap();
+    assert!(
+        devnet
+            .read_file("early.csv")
+            .lines()
+            .last()
+            .unwrap()
+            .contains(last_id)
+    );
+
     start_node(&devnet, "p1");
     wait_until("p1 has the blocks of p0", || {
         get_ranges("p1") == ranges_with_gap

@@ -156,6 +156,8 @@ pub struct HistoryPage {
     pub is_truncated: bool,
     /// The height after the lost blocks at which a truncated page ends.
     pub lost_end_height: Option<u64>,
+    /// The first height of the searched range, if that is below a gap in the local history.
+    pub earlier_start_height: Option<u64>,
 }
 
 /// A search from `cursor` towards genesis. `Break` ends the page.
@@ -354,7 +356,15 @@ impl HistoryStore {
                 || (self.is_only_in_archive(*height) && lost_end_height.is_none())
         };
         let next_height = scan.cursor.get_next_height().filter(|_| !scan.is_complete);
+        let last_heights = [Some(scan.cursor.height), scan.cursor.get_next_height()];
+        let earlier_range = (self.list_earlier_heights().into_iter()).find(|heights| {
+            last_heights
+                .iter()
+                .flatten()
+                .any(|height| heights.contains(height))
+        });
         Ok(HistoryPage {
+            earlier_start_height: earlier_range.map(|heights| heights.start),
             transactions: scan.transactions,
             next_cursor: next_height.filter(is_stored).map(|_| scan.cursor),
             is_truncated: next_height.is_some_and(|height| !is_stored(&height)),

@@ -6,6 +6,10 @@
 
 **Fix.** It forwards the call, and the trait has no default methods.
 
-**Cost.** None.
+`export follow`, the other exports, `blocks export` and `verify` also prefetched 4 to 16 blocks of any size, and `export follow` reached 3.1 GB. They now share a `Prefetcher`, which allows 32 MiB of responses
+beyond the one that is needed next.
+
+**Cost.** Those commands download blocks of over 32 MiB one at a time.
 
 **Test.** A listener without the method does not compile. In the tester's script the producer now peaks at 734 MiB and the follower at 551 MiB.
+The prefetch has `prefetched_responses_are_bounded_in_bytes_and_all_arrive_in_order`.

@@ -10,6 +10,9 @@ gap from above. The importer skipped every block below the final height. A node 
 **Fix.** [A history is a set of ranges](../../../decisions/storage/history-as-ranges.md). Reads by height, id and time, peers and exports reach each one, including those that
 0.5.0 left on disk. `blocks import` fills gaps. `/v1/status` lists the ranges.
 
+A model that reviewed this fix found that `account history` with several nodes, and `export receipts`, still missed those blocks. A page that was read from an earlier range now has that range's
+`first_height`, and exports use the ranges of all nodes.
+
 **Cost.** A start scans the last segment of a log from before a snapshot until it is packed. Blocks in a gap are proven by their certificates before their link to
 the latest range is known, as in any catch-up.
 

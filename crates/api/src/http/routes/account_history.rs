@@ -234,6 +234,8 @@ async fn answer_with_page<T: Serialize>(
                 let initial_first_height = scope.context.source.get_first_height()?;
                 let page =
                     history.search_transactions(&filter, &get_topics(scope), cursor, limit)?;
+                let start_height = (scope.context.source.get_first_height()?)
+                    .min(page.earlier_start_height.unwrap_or(u64::MAX));
                 let first_height = match (page.next_cursor, topic_start_slot) {
                     (Some(cursor), _)
                         if page.transactions.is_empty() && Instant::now() < deadline =>
@@ -241,9 +243,9 @@ async fn answer_with_page<T: Serialize>(
                         return Ok(Err(cursor));
                     }
                     (None, Some(slot)) if page.lost_end_height.is_none() => {
-                        find_first_height(&history, slot, scope.get_height())?
+                        find_first_height(&history, start_height, slot, scope.get_height())?
                     }
-                    _ => scope.context.source.get_first_height()?,
+                    _ => start_height,
                 };
                 // A backfill has moved the start, before or after the search reached it.
                 if scope.context.source.get_first_height()? < initial_first_height {
@@ -318,10 +320,19 @@ async fn find_topic_start_slot(
     scope.clone().run_read(false, find_slot).await
 }
 
-/// Returns the lowest height in `history` whose slot is at least `slot`, as that of `last_height` is.
-fn find_first_height(history: &HistoryStore, slot: u64, last_height: u64) -> ApiResult<u64> {
+/// Returns the lowest height whose slot is at least `slot`, as that of `last_height` is, in the range of
+/// `history` that starts at `start_height`.
+fn find_first_height(
+    history: &HistoryStore,
+    start_height: u64,
+    slot: u64,
+    last_height: u64,
+) -> ApiResult<u64> {
     let first_height = history.get_first_height()?.unwrap_or(0);
-    Ok(history.find_height_by_slot(first_height..last_height, slot)?)
+    let heights = (history.list_earlier_heights().into_iter())
+        .find(|heights| heights.start == start_height && start_height < first_height)
+        .unwrap_or(first_height..last_height);
+    Ok(history.find_height_by_slot(heights, slot)?)
 }
 
 fn get_topics(scope: &RequestScope) -> HeadTopics {

@@ -151,6 +151,7 @@ fn check_search(store: &HistoryStore, chain: &[FinalBlock], heights: Range<u64>)
     expected.retain(|stored| stored.entry.transaction.sender == get_sender(0));
     expected.reverse();
     assert_eq!(page.transactions, expected, "{heights:?}");
+    assert_eq!(page.earlier_start_height, Some(heights.start));
 }
 
 /// Runs one random operation, and adds the blocks that it has confirmed to `confirmed`.
