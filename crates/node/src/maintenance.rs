@@ -78,6 +78,8 @@ pub(crate) async fn run_checkpoints(
         }
         final_state.mark_unchanged();
         if let Some(height) = state_store.checkpoint()? {
+            let state = final_state.borrow().state.clone();
+            history.keep_owed_calls(&state)?;
             history.maintain(height)?;
         }
     }

@@ -24,4 +24,5 @@ A proof is the call and the hashes of all calls of its transaction, at most 4 Ki
 these retries are rare. The digest's key is the transaction's id under the prefix of owed calls, so one scan lists both
 kinds in order. The API fills in the calls from its history.
 
-**What remains.** A call in a digest cannot be retried once no node and no archive has its block.
+**What remains.** A call in a digest cannot be retried once no node and no archive has its block. Nodes have since
+[kept such calls](../../bugs/fixed/contracts/pruning-loses-digest-calls.md) when they prune.

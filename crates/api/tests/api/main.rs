@@ -19,6 +19,7 @@ mod gateways;
 mod incarnations;
 mod limits;
 mod openapi;
+mod owed_calls;
 mod parameters;
 mod private_access;
 mod reads;

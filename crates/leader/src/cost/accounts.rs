@@ -311,9 +311,32 @@ impl Accounts {
 
 #[cfg(test)]
 mod tests {
-    use meterchain_testkit::TestChain;
+    use meterchain_chain::{ReplayObserver, RunCost};
+    use meterchain_testkit::{LossReaction, TestChain, add_lottery_contract, parse_name};
+    use meterchain_types::{BlockEntry, Outcome};
 
     use super::*;
+    use crate::cost::CostLedger;
+
+    #[test]
+    fn settlements_count_against_no_sender() {
+        let mut chain = TestChain::with_genesis(|genesis| add_lottery_contract(genesis, "lottery"));
+        chain
+            .append_block(&[(); 32].map(|()| chain.sign_commit("player0", LossReaction::Overflow)));
+        let block = chain.append_settling_block(&[]);
+        let is_rejected = |entry: &BlockEntry| entry.receipt.outcome() == Outcome::Rejected;
+        assert!(block.entries.iter().any(is_rejected));
+        let ledger = CostLedger::new(&chain.head.epoch);
+        let cost = RunCost {
+            elapsed_ns: 10_000_000,
+            ..RunCost::default()
+        };
+        ledger.record_runs(&block.entries, &vec![cost; block.entries.len()]);
+        ledger.apply_final(&block, &chain.head);
+        let costs = ledger.read_costs();
+        assert!(!costs.has_rejections());
+        assert_eq!(costs.get_sender_used_ns(&parse_name("player0")), 0);
+    }
 
     #[test]
     fn suspended_sender_gets_one_retry_of_a_transaction_that_was_too_slow() {

@@ -25,6 +25,7 @@ mod joining;
 mod lineage_file;
 mod log;
 mod lost_blocks;
+mod owed_calls;
 mod pack;
 mod pack_cache;
 mod pack_ids;

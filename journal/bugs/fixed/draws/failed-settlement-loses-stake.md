@@ -16,3 +16,4 @@ still loses the ticket there.
 **Tests.** `every_stake_is_paid_once_through_upgrades_pauses_and_shortages`, `failed_settlement_is_retried_with_the_same_draw_until_an_upgrade_repairs_it`,
 `overflowing_settlement_writes_nothing_and_its_postponement_follows_it`, `delay_by_leaders_changes_neither_the_order_nor_the_draws_of_attempts` and
 `failed_ticket_is_listed_survives_upgrades_and_is_paid_after_a_repair`.
+All but the last were seen failing without the fix.

@@ -11,4 +11,4 @@ version 5 has no caller, and no policy can tell a harmful nested commit from an 
 
 **Cost.** Such a ticket has the caller's name in addition. A contract that relied on the guard passing must use `get_sender`.
 
-**Test.** `every_attempt_sees_the_caller_of_its_commit`.
+**Test.** `every_attempt_sees_the_caller_of_its_commit`, which was seen failing without the fix.

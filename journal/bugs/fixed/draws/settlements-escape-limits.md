@@ -16,3 +16,4 @@ that half starts only in every other block. Version 5 keeps the quota and the pr
 
 **Tests.** `settlements_pass_the_storage_quota_by_one_action_and_the_others_wait`, `contract_pays_for_the_bytes_and_the_fuel_beyond_the_prepayment`,
 `settlement_beyond_its_prepayment_waits_for_the_contracts_allowance`, `own_module_of_a_settlement_does_not_count_against_its_calls` and `one_kind_of_entry_gets_half_of_each_released_budget`.
+All but the last were seen failing without the fix.

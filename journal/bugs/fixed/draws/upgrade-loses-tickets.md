@@ -16,3 +16,4 @@ Whatever slips through, such as a halt during the whole delay, [stays pending](f
 
 **Tests.** `leader_holds_commits_until_an_upgrade_is_active`, `settlements_wait_in_their_order_while_an_index_is_incomplete`,
 `every_stake_is_paid_once_through_upgrades_pauses_and_shortages` and `failed_ticket_is_listed_survives_upgrades_and_is_paid_after_a_repair`.
+All but the last were seen failing without the fix.

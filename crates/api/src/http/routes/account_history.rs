@@ -362,9 +362,9 @@ fn describe_entries(
     let topics = get_topics(scope);
     let entries = page.transactions.iter().enumerate().map(|(index, stored)| {
         let receipt = &stored.entry.receipt;
-        // A rejection or a settlement stores no decay, so its `scaled_usage` belongs to an earlier slot.
+        // A rejection or a prepaid settlement stores no decay, so its `scaled_usage` belongs to an earlier slot.
         let is_charged = receipt.outcome() != Outcome::Rejected
-            && stored.entry.transaction.options.draw.is_none()
+            && (stored.entry.transaction.options.draw.is_none() || receipt.has_overdraft)
             && Some(stored.entry.transaction.get_payer()) == filter.sender;
         let decoded_receipt = decoder.decode_receipt(stored.into());
         if index > 0 && decoder.decoded_bytes >= MAX_DECODED_BYTES {

@@ -6,7 +6,10 @@ use meterchain_chain::records::{
     OwedRecord, list_owed_calls, read_cancellation_height, read_owed_call, read_owed_call_digest,
 };
 use meterchain_models::{CallInfo, OwedCall, OwedCallPage, schema};
-use meterchain_types::{CallId, CallProof, Name, ResourceCost, encode};
+use meterchain_storage::{HistoryStore, StoredTransaction};
+use meterchain_types::{
+    CallId, CallProof, CallReceipt, Name, ResourceCost, TransactionId, encode, get_encoded_length,
+};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -80,6 +83,10 @@ fn describe_call(scope: &RequestScope, id: CallId) -> ApiResult<CallInfo> {
             ));
         }
     };
+    let calls = match digest {
+        Some(_) => find_digest_calls(history, &transaction_id, stored)?,
+        None => None,
+    };
     Ok(CallInfo {
         id,
         transaction_id,
@@ -89,9 +96,20 @@ fn describe_call(scope: &RequestScope, id: CallId) -> ApiResult<CallInfo> {
         is_owed: owed_call.is_some(),
         is_cancelled: read_cancellation_height(&head.state, &id)?.is_some(),
         receipt,
-        proof: (digest.and(stored))
-            .and_then(|stored| CallProof::new(&stored.entry.receipt.calls, id.index()))
+        proof: (calls.and_then(|calls| CallProof::new(&calls, id.index())))
             .map(|proof| hex::encode(encode(&proof))),
+    })
+}
+
+/// Returns the calls that the digest of the transaction `id` stands for, also if its entry is not `stored`.
+fn find_digest_calls(
+    history: &HistoryStore,
+    id: &TransactionId,
+    stored: Option<StoredTransaction>,
+) -> ApiResult<Option<Vec<CallReceipt>>> {
+    Ok(match stored {
+        Some(stored) => Some(stored.entry.receipt.calls.clone()),
+        None => history.find_kept_calls(id)?,
     })
 }
 
@@ -142,7 +160,7 @@ fn read_page(scope: &RequestScope, filter: &OwedCallFilter) -> ApiResult<OwedCal
     };
     let history = &scope.context.get_node_services()?.history;
     // The calls of one digest follow each other, and share one lookup.
-    let (mut lookup_id, mut stored, mut stored_bytes) = (None, None, 0);
+    let (mut lookup_id, mut calls, mut stored_bytes) = (None, None, 0);
     for _ in 0..MAX_SCANNED_COUNT / SCAN_LENGTH {
         let records = list_owed_calls(&head.state, page.next_cursor.as_ref(), SCAN_LENGTH)?;
         let is_last_scan = records.len() < SCAN_LENGTH;
@@ -164,16 +182,18 @@ fn read_page(scope: &RequestScope, filter: &OwedCallFilter) -> ApiResult<OwedCal
                 OwedRecord::Digest(_) => {
                     let transaction_id = id.transaction_id();
                     if lookup_id.replace(transaction_id) != Some(transaction_id) {
-                        stored = match history.searches_archive(transaction_id.expiry_slot()) {
+                        let stored = match history.searches_archive(transaction_id.expiry_slot()) {
                             true => None,
                             false => history.find_transaction(&transaction_id)?,
                         };
                         stored_bytes += (stored.as_ref()).map_or(0, |stored| {
                             ResourceCost::of_entry(&stored.entry).bytes as usize
                         });
+                        calls = find_digest_calls(history, &transaction_id, stored)?;
+                        stored_bytes += calls.as_ref().map_or(0, get_encoded_length);
                     }
-                    let receipt = (stored.as_ref())
-                        .and_then(|stored| stored.entry.receipt.calls.get(usize::from(id.index())));
+                    let receipt =
+                        (calls.as_ref()).and_then(|calls| calls.get(usize::from(id.index())));
                     let Some(receipt) = receipt else {
                         page.undescribed_ids.push(id);
                         continue;
