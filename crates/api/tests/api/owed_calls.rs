@@ -118,10 +118,11 @@ fn pay_digest_without_its_block(has_kept_calls: bool) {
             }
             assert!(server.history.find_transaction(&play_id).unwrap().is_none());
 
+            let cursor = CallId::new(play_id, 0);
             let page = server
-                .get_json("/v1/owed-calls?sender=guest13&limit=1")
+                .get_json(&format!("/v1/owed-calls?cursor={cursor}&limit=1"))
                 .await;
-            assert!(page["undescribed_ids"][0].is_null(), "known issue: {page}");
+            assert_eq!(page["calls"][0]["sender"], "guest13", "known issue: {page}");
             let mut transactions = vec![sign_pause(&server.chain, false)];
             for id in (0..128).map(|index| CallId::new(play_id, index)) {
                 let call = server.get_json(&format!("/v1/calls/{id}")).await;
