@@ -29,7 +29,8 @@ use self::retry::{retry_request, retry_request_if};
 
 /// Above the largest snapshot manifest and part.
 const MAX_OBJECT_BYTES: u64 = 256 << 20;
-const MANIFEST_PREFIX: &str = "snapshots/";
+/// The start of the keys of snapshot manifests within an incarnation's directory.
+pub const MANIFEST_PREFIX: &str = "snapshots/";
 /// The longest wait for a read, or for each part of a response.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 128 << 10;
@@ -69,6 +70,7 @@ pub trait ObjectStore: Send + Sync + 'static {
         mode: WriteMode,
     ) -> io::Result<()>;
     /// Returns the first `limit` names below `prefix`, which ends with a slash, in ascending order.
+    /// A name ends before the next slash.
     fn list_names(&self, prefix: &str, limit: usize) -> io::Result<Vec<String>>;
 }
 
@@ -106,6 +108,11 @@ impl Archive {
     /// Makes this handle and its clones use the branch of `lineage`.
     pub fn set_lineage(&self, lineage: Lineage) {
         *self.lineage.lock() = lineage;
+    }
+
+    /// Returns the lineage of this handle's branch.
+    pub fn get_lineage(&self) -> Lineage {
+        self.lineage.lock().clone()
     }
 
     /// Returns another handle, which uses the branch of `lineage`.
@@ -188,10 +195,20 @@ impl Archive {
 
     /// Returns the whole object `key`.
     pub fn read_object(&self, key: &str) -> Result<Bytes, LocalFault> {
+        (self.read_bytes(key)).map_err(|error| self.report_error("read", key, error))
+    }
+
+    /// Returns the whole object `key`, if it exists.
+    pub fn find_object(&self, key: &str) -> io::Result<Option<Bytes>> {
+        match self.read_bytes(key) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            bytes => bytes.map(Some),
+        }
+    }
+
+    fn read_bytes(&self, key: &str) -> io::Result<Bytes> {
         let full_key = self.qualify_key(key);
-        retry_request(|| (self.store).read_range(&full_key, 0..MAX_OBJECT_BYTES))
-            .map(Bytes::from)
-            .map_err(|error| self.report_error("read", key, error))
+        retry_request(|| (self.store).read_range(&full_key, 0..MAX_OBJECT_BYTES)).map(Bytes::from)
     }
 
     /// Creates or replaces the object `key`, and reads it back.
@@ -272,7 +289,8 @@ fn compute_upload_time(length: u64) -> Duration {
     Duration::from_secs(length / MIN_UPLOAD_BYTES_PER_SECOND)
 }
 
-fn format_prefix(incarnation: Incarnation) -> String {
+/// Returns the start of the keys in the directory of `incarnation`.
+pub fn format_prefix(incarnation: Incarnation) -> String {
     match incarnation == Incarnation::default() {
         true => String::new(),
         false => format!("incarnations/{incarnation}/"),

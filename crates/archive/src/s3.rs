@@ -272,26 +272,25 @@ impl ObjectStore for S3Store {
         let credentials = self.signer.get_credentials();
         let mut action = self.bucket.list_objects_v2(Some(&credentials));
         action.with_prefix(prefix);
+        action.with_delimiter("/");
         action.with_max_keys(limit.min(MAX_KEYS_PER_PAGE));
         loop {
             let request = self.get_client()?.get(self.signer.sign_action(&action)?);
             let text = read_text(self.send_request(request, StatusCode::OK)?)?;
             let page = ListObjectsV2::parse_response(&text).map_err(io::Error::other)?;
+            let keys = (page.contents.iter().map(|object| &object.key))
+                .chain(page.common_prefixes.iter().map(|common| &common.prefix));
             // Servers may percent-encode the slashes of a key. Names need no encoding.
-            names.extend(page.contents.iter().filter_map(|object| {
-                Some(
-                    object
-                        .key
-                        .replace("%2F", "/")
-                        .strip_prefix(prefix)?
-                        .to_owned(),
-                )
+            names.extend(keys.filter_map(|key| {
+                let key = key.replace("%2F", "/");
+                Some(key.strip_prefix(prefix)?.trim_end_matches('/').to_owned())
             }));
             match page.next_continuation_token {
                 Some(token) if names.len() < limit => action.with_continuation_token(token),
                 _ => break,
             }
         }
+        names.sort();
         names.truncate(limit);
         Ok(names)
     }

@@ -26,6 +26,8 @@ const QUERY_TIMEOUT: Duration = MAX_ROUND_TRIP.saturating_mul(4);
 pub struct SeedAnswer {
     /// The unverified height of its highest final block.
     pub final_height: u64,
+    /// The unverified height from which it can serve every block.
+    pub first_height: u64,
     /// Its verified lineage, unless that is empty.
     pub signed_lineage: Option<SignedLineage>,
 }
@@ -137,6 +139,7 @@ async fn query_seed<E: Runtime>(
     }
     Ok(SeedAnswer {
         final_height: status.certified.map_or(0, |tip| tip.header.height),
+        first_height: status.first_height,
         signed_lineage,
     })
 }

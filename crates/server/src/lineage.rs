@@ -5,6 +5,7 @@ use std::io::{ErrorKind, Write};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use meterchain_network::SeedAnswer;
 use meterchain_node::NodeConfig;
 use meterchain_storage::{HistoryStore, SignedLineage, StateStore, TrustAnchor};
 use meterchain_types::encode;
@@ -87,27 +88,21 @@ impl DataDirectory {
     }
 
     /// Adopts the highest lineage of the seeds and the archive that the node accepts. Returns the
-    /// highest final height of a seed, if one has answered.
+    /// seeds' answers.
     pub(crate) fn adopt_highest_lineage(
         &self,
         config: &NodeConfig,
         anchor: &TrustAnchor,
         is_devnet: bool,
         (history, state_store): (&HistoryStore, &StateStore),
-    ) -> anyhow::Result<Option<u64>> {
+    ) -> anyhow::Result<Vec<SeedAnswer>> {
         // A backup must be restorable without the network key.
         let answers = self.query_seeds(config, anchor, is_devnet);
         let answers = answers.inspect_err(|error| warn!("cannot ask the seeds: {error:#}"));
-        let seed_height = (answers.iter().flatten())
-            .map(|answer| answer.final_height)
-            .max();
-        let seed_lineages =
-            (answers.into_iter().flatten()).filter_map(|answer| answer.signed_lineage);
+        let answers = answers.unwrap_or_default();
+        let seed_lineages = (answers.iter()).filter_map(|answer| answer.signed_lineage.clone());
         let state = state_store.load_checkpoint()?.map(|(_, state)| state);
-        for lineages in [
-            seed_lineages.collect(),
-            history.list_archived_lineages(anchor)?,
-        ] {
+        let adopt_highest = |lineages: Vec<SignedLineage>| {
             let mut accepted = Vec::new();
             for signed in lineages {
                 let is_accepted = match &state {
@@ -119,11 +114,13 @@ impl DataDirectory {
                 };
                 accepted.extend(is_accepted.then_some(signed));
             }
-            if let Some(signed) = select_highest_lineage(accepted)? {
-                self.adopt_lineage(history, signed)?;
-            }
-        }
-        Ok(seed_height)
+            (select_highest_lineage(accepted)?)
+                .map_or(Ok(()), |signed| self.adopt_lineage(history, signed))
+        };
+        // A seed's lineage replaces one that is missing in the archive.
+        adopt_highest(seed_lineages.collect())?;
+        adopt_highest(history.list_archived_lineages(anchor)?)?;
+        Ok(answers)
     }
 }
 

@@ -104,6 +104,13 @@ impl Lineage {
         self.get_incarnation_at(height) == other.get_incarnation_at(height)
     }
 
+    /// Returns the recovery of either lineage that continues the last block of both branches.
+    pub fn find_fork<'a>(&'a self, other: &'a Self) -> Option<&'a Recovery> {
+        (self.0.iter().chain(other.0.iter()))
+            .filter(|recovery| !self.shares_block(other, recovery.height.saturating_add(1)))
+            .min_by_key(|recovery| recovery.height)
+    }
+
     /// Returns whether `header` names another incarnation than this branch has at its height. It
     /// cannot under rules without incarnations.
     pub fn excludes_header(&self, header: &SignedHeader) -> bool {

@@ -67,7 +67,10 @@ impl AbandonedSlots {
     fn find_last_expiry_slot(&self, current_slot: u64) -> anyhow::Result<Option<u64>> {
         let known_slot = self.archived_slot.unwrap_or(0).max(self.kept_slot);
         let last_slot = match self.stated_slot {
-            Some(LastSlot::Slot(slot)) if slot <= self.kept_slot => return Ok(None),
+            Some(LastSlot::Slot(0)) => return Ok(None),
+            Some(LastSlot::Slot(slot)) if slot.max(known_slot) == self.kept_slot => {
+                return Ok(None);
+            }
             Some(LastSlot::Slot(slot)) => slot.max(known_slot),
             // No file or clock shows whether lost blocks were ahead of real time.
             None => bail!(
@@ -102,6 +105,9 @@ mod tests {
             (Some("8100"), Some(8_000), Ok(Some(8_700))),
             (Some("200"), Some(8_000), Ok(Some(8_600))),
             (Some("100"), None, Ok(None)),
+            (Some("100"), Some(100), Ok(None)),
+            (Some("100"), Some(150), Ok(Some(750))),
+            (Some("50"), Some(150), Ok(Some(750))),
             (Some("0"), Some(8_000), Ok(None)),
         ] {
             let stated_slot = statement.map(|text| text.parse().unwrap());

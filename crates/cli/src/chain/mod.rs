@@ -122,7 +122,11 @@ fn create_chain(config_path: &Path, output: Output) -> anyhow::Result<()> {
     );
     let node = StoppedNode::open(config, 0)?;
     let message = "cannot check whether the archive has blocks of this chain";
-    if let Some(archived_height) = node.history.find_last_archived_height().context(message)? {
+    if let Some(archived_height) = node
+        .history
+        .find_last_restorable_height()
+        .context(message)?
+    {
         bail!(
             "the archive has the final block {archived_height}, which a second chain would replace; start this node without the command, and it catches up"
         );

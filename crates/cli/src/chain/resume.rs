@@ -85,6 +85,8 @@ impl ResumeOptions {
             None => signed.header().get_rules()?,
         };
         directory.adopt_lineage(history, signed)?;
+        (history.revoke_obsolete_marks())
+            .context("cannot revoke the archive's marks of this branch")?;
         let lost_heights = (history.declare_lost_blocks())
             .context("cannot record in the archive which blocks are lost")?;
         if config.producer.is_some() {
@@ -154,6 +156,11 @@ impl ResumeOptions {
             let has_started = (started.iter())
                 .any(|started| started.is_own && started.incarnation == incarnation);
             match self.check_statement(node, existing, &known, has_started) {
+                Ok(()) if node.history.has_archived_incarnation(incarnation)? => bail!(
+                    "the archive shows that incarnation {} has run, and a second start from block {} would replace its final blocks; start this node without the command, or run `meterchain blocks import --from-archive`. For a new recovery, name a new file as --recovery",
+                    incarnation.number,
+                    self.height
+                ),
                 Ok(()) => reusable = Some(existing.clone()),
                 Err(error) if self.recovery.is_some() => {
                     bail!(

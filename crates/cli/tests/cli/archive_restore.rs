@@ -528,3 +528,158 @@ fn lost_blocks_fail_no_range_beside_them_and_no_verification_from_the_snapshot()
     assert_eq!(report["from_height"], height + 1);
     assert_eq!(report["nodes"][0]["verdict"], "match");
 }
+
+#[test]
+fn a_node_that_keeps_every_block_imports_past_lost_blocks() {
+    let (devnet, height) = recover_from_snapshot();
+    devnet.edit_config("f1", |config| config.storage.archive = true);
+    let result = devnet.run_json(&format!("blocks import {READER} --from-archive"));
+    assert_eq!(result["snapshot_height"], height);
+    let final_height = result["final_height"].as_u64().unwrap();
+    assert_eq!(
+        result["imported_count"],
+        ARCHIVED_HEIGHT + final_height - height
+    );
+}
+
+/// Returns the paths in the directory `name` of the chain's archive, in ascending order.
+fn list_archive_paths(devnet: &TestDevnet, name: &str) -> Vec<PathBuf> {
+    let directory = get_pack_path(devnet, 0).with_file_name(format!("../{name}"));
+    let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
+    let entries = entries.filter(|entry| !entry.file_name().to_string_lossy().starts_with('.'));
+    let mut paths = Vec::from_iter(entries.map(|entry| entry.path()));
+    paths.sort();
+    paths
+}
+
+#[test]
+fn a_snapshot_above_the_last_pack_is_imported_or_named() {
+    let devnet = create_devnet();
+    devnet.edit_config("f0", |config| {
+        config.archive.as_mut().unwrap().snapshot_interval_blocks = 1.try_into().ok()
+    });
+    devnet.run_verb("start f0");
+    let find_snapshot_height = || -> Option<u64> {
+        let path = list_archive_paths(&devnet, "snapshots").pop()?;
+        path.file_name()?.to_str()?.parse().ok()
+    };
+    wait_until("a later snapshot is archived", || {
+        find_snapshot_height() > Some(500)
+    });
+    devnet.wipe_node("f0");
+    for path in &list_archive_paths(&devnet, "blocks")[3..] {
+        std::fs::remove_file(path).unwrap();
+    }
+    let height = find_snapshot_height().unwrap();
+    let import_writer = format!("blocks import {WRITER} --from-archive");
+    assert_eq!(
+        devnet.run_json(&import_writer)["final_height"],
+        ARCHIVED_HEIGHT
+    );
+
+    devnet.run_verb("kill p0");
+    (devnet.run_command(&import_writer)).expect_failure(&format!("snapshot at height {height}"));
+    for (keeps_all_blocks, read_only, block_count) in [
+        (false, true, 0),
+        (true, true, ARCHIVED_HEIGHT),
+        (true, false, ARCHIVED_HEIGHT),
+    ] {
+        devnet.edit_config("f1", |config| {
+            config.storage.archive = keeps_all_blocks;
+            config.archive.as_mut().unwrap().read_only = read_only;
+        });
+        let result = devnet.run_json(&format!("blocks import {READER} --from-archive"));
+        assert_eq!(
+            [&result["final_height"], &result["imported_count"]],
+            [height, block_count]
+        );
+        devnet.wipe_node("f1");
+    }
+    let result = devnet.run_json(&format!("chain resume {WRITER} --height {ARCHIVED_HEIGHT}"));
+    assert_eq!(result["abandoned_block_count"], height - ARCHIVED_HEIGHT);
+}
+
+/// Makes the producer a writer, and returns the command that resumes the chain below the archive's end.
+fn restore_writing_producer(devnet: &TestDevnet) -> String {
+    devnet.wipe_node("p0");
+    devnet.edit_config("p0", |config| {
+        config.archive = devnet.load_config("f0").archive
+    });
+    let result = devnet.run_json(&format!("blocks import {PRODUCER} 252.blocks"));
+    format!(
+        "chain resume {PRODUCER} --height {} --recovery first.recovery",
+        result["final_height"]
+    )
+}
+
+/// Returns the directory of incarnation 1 once it has a pack.
+fn archive_resumed_chain() -> (TestDevnet, PathBuf) {
+    let devnet = create_devnet();
+    devnet.run_json("blocks export --devnet net --to-height 252 --output 252.blocks");
+    devnet.run_json(&restore_writing_producer(&devnet));
+    devnet.run_verb("start p0");
+    let find_directory = || list_archive_paths(&devnet, "incarnations").pop();
+    wait_until("incarnation 1 has a pack and its lineage", || {
+        let names = ["blocks/000000000128.pack", "lineage"];
+        find_directory().is_some_and(|path| names.iter().all(|name| path.join(name).exists()))
+    });
+    let directory = find_directory().unwrap();
+    (devnet, directory)
+}
+
+#[test]
+fn a_damaged_or_missing_lineage_never_selects_the_abandoned_branch() {
+    let (devnet, directory) = archive_resumed_chain();
+    let path = list_archive_paths(&devnet, "lineages").remove(0);
+    let expected = std::fs::read(&path).unwrap();
+    std::fs::write(&path, "damaged").unwrap();
+    wait_until("the writer repairs the lineage", || {
+        std::fs::read(&path).unwrap() == expected
+    });
+    devnet.run_verb("kill p0");
+    let import = format!("blocks import {READER} --from-archive");
+    let expected_result = devnet.run_json(&import);
+
+    std::fs::remove_file(&path).unwrap();
+    devnet.wipe_node("f1");
+    assert_eq!(devnet.run_json(&import), expected_result);
+    std::fs::remove_file(directory.join("lineage")).unwrap();
+    devnet.wipe_node("f1");
+    (devnet.run_command(&import)).expect_failure("is invalid or missing");
+    std::fs::copy(devnet.get_path("first.recovery"), path).unwrap();
+    assert_eq!(devnet.run_json(&import), expected_result);
+}
+
+#[test]
+fn an_incarnation_that_the_archive_shows_as_started_is_not_resumed_again() {
+    let (devnet, directory) = archive_resumed_chain();
+    let (copy_path, moved_path) = (directory.join("lineage"), devnet.get_path("moved"));
+    let resume = restore_writing_producer(&devnet);
+    let config = devnet.load_config("p0");
+    for path in [config.genesis_file, config.producer.unwrap().key_file] {
+        std::fs::write(path.with_added_extension("chains"), "").unwrap();
+    }
+    (devnet.run_command(&resume)).expect_failure("the archive shows that incarnation 1 has run");
+    // Release 0.5.0 wrote no copy of the lineage, and a short run writes no pack.
+    std::fs::rename(&copy_path, &moved_path).unwrap();
+    (devnet.run_command(&resume)).expect_failure("the archive shows that incarnation 1 has run");
+    std::fs::rename(&moved_path, &copy_path).unwrap();
+    std::fs::remove_dir_all(directory.join("blocks")).unwrap();
+    (devnet.run_command(&resume)).expect_failure("the archive shows that incarnation 1 has run");
+}
+
+#[test]
+fn a_producer_that_keeps_every_block_imports_what_its_seeds_have_pruned() {
+    let devnet = create_devnet();
+    import_snapshot_into_producer(&devnet, 450);
+    devnet.wipe_node("p0");
+    let seed_config = devnet.load_config("f1");
+    devnet.edit_config("p0", |config| {
+        (config.archive, config.storage.archive) = (seed_config.archive, true);
+        config.relay.seeds = vec![seed_config.relay.listen_address.to_string()];
+    });
+    devnet.edit_config("f1", |config| config.archive = None);
+    devnet.run_json(&format!("snapshot import {READER} prefix.snapshot"));
+    start_node(&devnet, "f1");
+    assert_eq!(start_node(&devnet, "p0"), ARCHIVED_HEIGHT);
+}

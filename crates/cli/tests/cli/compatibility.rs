@@ -146,12 +146,12 @@ fn archived_backups_import() {
                 .unwrap();
             workspace.write_file(
                 "net/nodes/p0/import.toml",
-                // A writer refuses the snapshot, which is ahead of its archive.
+                // A writer refuses both snapshots, which are ahead of its archive's packs.
                 config
                     .replace(directory_line, &format!("data_directory = '{index}'"))
                     .replace(
                         "[archive]",
-                        &format!("[archive]\nread_only = {}", *kind == "snapshot"),
+                        &format!("[archive]\nread_only = {}", *source != "chain.blocks"),
                     ),
             );
             workspace

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use meterchain_archive::Archive;
 use meterchain_chain::Chain;
-use meterchain_network::SnapshotPolicy;
+use meterchain_network::{SeedAnswer, SnapshotPolicy};
 use meterchain_node::{NodeConfig, Restart};
 use meterchain_platform::{Clocks, WorkerPool};
 use meterchain_storage::snapshot::{
@@ -65,20 +65,20 @@ pub(crate) fn catch_up_at_startup(
             // A recovery that had no writer is unknown to the archive. A handshake precedes a restart.
             let needs_seed = !config.relay.seeds.is_empty() && Restart::read_previous().is_none();
             let deadline = Instant::now() + SEED_TIMEOUT;
-            let seed_height = loop {
+            let answers = loop {
                 let (history, is_devnet) = (&stores.0, genesis.is_devnet);
-                let seed_height = directory.adopt_highest_lineage(
+                let answers = directory.adopt_highest_lineage(
                     config,
                     anchor,
                     is_devnet,
                     (history, &stores.1),
                 )?;
-                if seed_height.is_some()
+                if !answers.is_empty()
                     || !needs_seed
                     || history.is_abandoned()
                     || history.find_last_archived_height()? <= Some(height)
                 {
-                    break seed_height;
+                    break answers;
                 }
                 ensure!(
                     Instant::now() < deadline,
@@ -86,7 +86,12 @@ pub(crate) fn catch_up_at_startup(
                 );
                 std::thread::sleep(SEED_RETRY_DELAY);
             };
-            // Such a producer could only replay here. From its peers it can take a snapshot.
+            // Such a producer could only replay here. From its peers it can take a snapshot, but with
+            // `storage.archive` only if they have its next block.
+            let seed_height = (answers.iter())
+                .filter(|answer| !config.storage.archive || answer.first_height <= height + 1)
+                .map(|answer| answer.final_height)
+                .max();
             let prefers_peers = config.producer.is_some()
                 && archive_config.read_only
                 && policy == SnapshotPolicy::Never
@@ -105,8 +110,8 @@ pub(crate) fn catch_up_at_startup(
                 );
                 return Ok(());
             }
-            let (header, _) = import_blocks(chain, genesis, stores.0, stores.1)?;
-            info!(height = header.height, "caught up with the archive");
+            let (import, _) = import_ranges(&chain, genesis, &stores.0, &stores.1)?;
+            info!(height = import.header.height, "caught up with the archive");
         }
         Ok(())
     };
@@ -126,7 +131,7 @@ fn check_availability(archive: Archive) -> anyhow::Result<()> {
 
 /// The result of [`import_from_archive`].
 pub struct ArchiveImport {
-    /// The height of the snapshot that replaced the node's history.
+    /// The height of the last installed snapshot.
     pub snapshot_height: Option<u64>,
     /// The number of blocks that were replayed.
     pub block_count: u64,
@@ -134,7 +139,7 @@ pub struct ArchiveImport {
     pub header: SignedHeader,
 }
 
-/// Imports the archive up to its last block, or fails. A node that may replace its history starts from
+/// Imports the archive up to its last block or snapshot, or fails. A node that may replace its history starts from
 /// the latest snapshot above its final height. It follows the branch of `incarnation_number`, or else
 /// that of the highest incarnation.
 pub fn import_from_archive(
@@ -146,7 +151,6 @@ pub fn import_from_archive(
 ) -> anyhow::Result<ArchiveImport> {
     ensure!(config.archive.is_some(), NO_ARCHIVE_MESSAGE);
     let (history, state_store) = directory.open_stores(config)?;
-    let initial_height = history.get_final_height()?.unwrap_or(0);
     let anchor = &TrustAnchor::from_genesis(genesis);
     if let Some(number) = incarnation_number {
         let mut lineages = history.list_archived_lineages(anchor)?;
@@ -173,27 +177,97 @@ pub fn import_from_archive(
             history.get_highest_incarnation_number()
         );
     }
-    let Some(last_height) = history.find_last_archived_height()? else {
+    let Some(restorable_height) = history.find_last_restorable_height()? else {
         bail!("the archive has no blocks of chain {}", chain.id());
     };
-    let snapshot_height = install_latest_snapshot(config, genesis, &history, &state_store)?;
-    let (header, replayed_height) = import_blocks(chain, genesis, history, state_store)?;
-    ensure!(
-        replayed_height >= last_height,
-        "the import ended at height {}, because the archive lacks the next block and has no usable snapshot for this node, although it has blocks up to height {last_height}",
-        header.height
-    );
-    if header.height < replayed_height {
-        warn!(
-            "the archive has no certificate for its blocks {} to {replayed_height}, so they are not imported",
-            header.height + 1
+    let last_height = history.find_last_archived_height()?.unwrap_or(0);
+    let initial_height = history.get_final_height()?.unwrap_or(0);
+    // The blocks after the last pack are better than a snapshot, which leaves a gap.
+    let has_later_blocks = |answer: SeedAnswer| {
+        answer.get_incarnation() == history.get_lineage().get_current()
+            && answer.first_height <= last_height.max(initial_height) + 1
+            && answer.final_height >= restorable_height
+    };
+    let needs_later_snapshot = restorable_height > last_height.max(initial_height)
+        && !(directory
+            .query_seeds(config, anchor, genesis.is_devnet)
+            .into_iter()
+            .flatten())
+        .any(has_later_blocks);
+    let skips_packs = needs_later_snapshot
+        && !history.keeps_all_blocks()
+        && !history.get_archive().is_some_and(Archive::is_writable);
+    let (mut snapshot_height, mut block_count) = (None, 0);
+    if !skips_packs {
+        snapshot_height = install_latest_snapshot(config, genesis, &history, &state_store)?;
+        let (import, replayed_height) = import_ranges(&chain, genesis, &history, &state_store)?;
+        (snapshot_height, block_count) = (
+            import.snapshot_height.or(snapshot_height),
+            import.block_count,
         );
+        let height = import.header.height;
+        ensure!(
+            replayed_height >= last_height,
+            "the import ended at height {height}, because the archive lacks the next block and has no usable snapshot for this node, although it has blocks up to height {last_height}",
+        );
+        if height < replayed_height {
+            warn!(
+                "the archive has no certificate for its blocks {} to {replayed_height}, so they are not imported",
+                height + 1
+            );
+        }
+    }
+    let mut height = history.get_final_height()?.unwrap_or(0);
+    if needs_later_snapshot && height < restorable_height {
+        let installation =
+            install_snapshot(genesis, &history, &state_store, (restorable_height, None))?;
+        installation.with_context(|| format!(
+            "the import ended at height {height}, although the archive has a snapshot at height {restorable_height}. If a node has the blocks in between, start it and this node. Otherwise repeat the command with archive.read_only, or, if the snapshot is damaged, delete its manifest"
+        ))?;
+        (height, snapshot_height) = (restorable_height, Some(restorable_height));
     }
     Ok(ArchiveImport {
         snapshot_height,
-        block_count: header.height - snapshot_height.unwrap_or(initial_height),
-        header,
+        block_count,
+        header: read_final_header(&history, height)?,
     })
+}
+
+/// Replays the archive's blocks, and passes lost ones with the first snapshot after them. Also returns the
+/// height of the last replayed block.
+fn import_ranges(
+    chain: &Chain,
+    genesis: &Genesis,
+    history: &HistoryStore,
+    state_store: &StateStore,
+) -> anyhow::Result<(ArchiveImport, u64)> {
+    let (mut snapshot_height, mut block_count) = (None, 0);
+    loop {
+        let initial_height = history.get_final_height()?.unwrap_or(0);
+        let (header, replayed_height) =
+            import_blocks(chain.clone(), genesis, history.clone(), state_store.clone())?;
+        block_count += header.height - initial_height;
+        let lost_heights = history.list_lost_heights()?.into_iter();
+        let end_height = (lost_heights.filter(|lost| lost.contains(&(replayed_height + 1))))
+            .map(|lost| lost.end)
+            .max();
+        if let (Some(end_height), Some(archive)) = (end_height, history.get_archive()) {
+            let heights = archive.list_snapshots(u64::MAX)?.into_iter().rev();
+            let heights = heights.filter(|height| *height >= end_height);
+            if let height @ Some(_) =
+                install_first_snapshot(genesis, history, state_store, heights)?
+            {
+                snapshot_height = height;
+                continue;
+            }
+        }
+        let import = ArchiveImport {
+            snapshot_height,
+            block_count,
+            header,
+        };
+        return Ok((import, replayed_height));
+    }
 }
 
 /// Returns the last stored block, and the height of the last replayed one, which may lack a certificate.
@@ -206,7 +280,8 @@ fn import_blocks(
     let mut importer = BlockImporter::new(chain, genesis, history.clone(), state_store)?;
     let mut import_branch = || {
         let height = importer.get_height();
-        let branch = history.follow_archived_branch(height, read_block_id(&history, height)?)?;
+        let branch =
+            history.follow_archived_branch(height, read_final_header(&history, height)?.id())?;
         history.visit_archived_blocks(height + 1, branch.last_height, |block| {
             importer.import_block(block)
         })?;
@@ -221,9 +296,8 @@ fn import_blocks(
     Ok((header, replayed_height))
 }
 
-fn read_block_id(history: &HistoryStore, height: u64) -> anyhow::Result<Hash> {
-    let header = history.read_header(height)?;
-    Ok(header.context("the final block is not stored")?.id())
+fn read_final_header(history: &HistoryStore, height: u64) -> anyhow::Result<SignedHeader> {
+    (history.read_header(height)?).context("the final block is not stored")
 }
 
 /// Installs a snapshot if the node may replace its history, and if archived blocks lead to it.
@@ -243,52 +317,86 @@ fn install_latest_snapshot(
     resume_installation(history, state_store)?;
     // Every branch descends from genesis.
     let max_height = match final_height {
-        0 => u64::MAX,
+        0 => history.find_last_archived_height()?.unwrap_or(0),
         height => {
-            let id = read_block_id(history, height)?;
+            let id = read_final_header(history, height)?.id();
             history.follow_archived_branch(height, id)?.last_height
         }
     };
-    let mut attempt_count = 0;
-    for height in archive.list_snapshots(max_height)? {
-        if height <= final_height || attempt_count == MAX_SNAPSHOT_ATTEMPTS {
-            break;
-        }
+    let heights = archive.list_snapshots(max_height)?.into_iter();
+    let heights = heights.filter(|height| *height > final_height);
+    install_first_snapshot(genesis, history, state_store, heights)
+}
+
+/// Installs the first snapshot among `heights` that is usable and not abandoned. Returns its height.
+fn install_first_snapshot(
+    genesis: &Genesis,
+    history: &HistoryStore,
+    state_store: &StateStore,
+    heights: impl Iterator<Item = u64>,
+) -> anyhow::Result<Option<u64>> {
+    let (later_heights, mut attempt_count) = (history.list_later_snapshots()?, 0);
+    for height in heights {
         let result = match history.find_archived_id(height) {
-            // A snapshot ahead of the archived blocks can be of a branch that a recovery abandons.
-            Ok(None) => continue,
-            Ok(Some(id)) => stage_snapshot(archive, (height, id), genesis, history, state_store),
+            Ok(None) if !later_heights.contains(&height) => continue,
+            Ok(id) => install_snapshot(genesis, history, state_store, (height, id))?,
             Err(fault) => Err(fault.into()),
         };
         match result {
-            Ok(snapshot) => {
-                // After a failure the history on disk can be replaced, so only a new start may continue.
-                snapshot.install(history, state_store)?;
-                return Ok(Some(height));
-            }
+            Ok(()) => return Ok(Some(height)),
             Err(error) => warn!(height, "cannot use the archive's snapshot: {error:#}"),
         }
         attempt_count += 1;
+        if attempt_count == MAX_SNAPSHOT_ATTEMPTS {
+            break;
+        }
     }
     Ok(None)
 }
 
+/// Installs the snapshot at a height, whose block must have the given id if that is archived. An inner
+/// error leaves the history unchanged. After an outer one, only a new start may continue.
+fn install_snapshot(
+    genesis: &Genesis,
+    history: &HistoryStore,
+    state_store: &StateStore,
+    block: (u64, Option<Hash>),
+) -> anyhow::Result<anyhow::Result<()>> {
+    let archive = (history.get_archive()).context(NO_ARCHIVE_MESSAGE)?;
+    match stage_snapshot(archive, block, genesis, history, state_store) {
+        Ok(snapshot) => drop(snapshot.install(history, state_store)?),
+        Err(error) => return Ok(Err(error)),
+    }
+    Ok(Ok(()))
+}
+
 fn stage_snapshot(
     archive: &Archive,
-    (height, block_id): (u64, Hash),
+    (height, block_id): (u64, Option<Hash>),
     genesis: &Genesis,
     history: &HistoryStore,
     state_store: &StateStore,
 ) -> anyhow::Result<StagedSnapshot> {
     let manifest: Manifest = decode(&archive.read_snapshot_object(height, None)?)?;
+    let header = manifest.header();
     ensure!(
-        manifest.header().id() == block_id,
+        header.height == height,
+        "its block has height {}",
+        header.height
+    );
+    manifest.check_branch(&history.get_lineage())?;
+    let block_id = block_id.unwrap_or(header.id());
+    ensure!(
+        header.id() == block_id,
         "it is of an abandoned branch: its block has id {}, and the archived one {block_id}",
-        manifest.header().id()
+        header.id()
     );
     // This fails if the archive's later blocks are of another branch.
     history.follow_archived_branch(height, block_id)?;
-    history.prepare_snapshot_installation(height)?;
+    // A node that keeps every block fetches the gap afterwards, and archives it if it is a writer.
+    if !history.keeps_all_blocks() {
+        history.prepare_snapshot_installation(height)?;
+    }
     info!(height, "installing a snapshot from the archive");
     let part_count = manifest.count_parts() as u32;
     let verifier = SnapshotVerifier::new(manifest, &TrustAnchor::from_genesis(genesis))?;

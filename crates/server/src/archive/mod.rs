@@ -72,7 +72,8 @@ pub(crate) fn start_threads(
         )?;
     }
     let (archived_history, mut scrub_time) = (history.clone(), Instant::now());
-    let mut unarchived_lineage = history.get_signed_lineage();
+    let (lineage_anchor, mut lineage_time, mut mark_time) =
+        (anchor.clone(), scrub_time, scrub_time);
     let failure_message = match archive.is_writable() {
         true => "cannot write to the archive",
         false => "cannot prune blocks that the archive lacks",
@@ -82,9 +83,14 @@ pub(crate) fn start_threads(
         "archiver",
         failure_message,
         move || {
-            if let Some(signed) = &unarchived_lineage {
-                archived_history.archive_lineage(signed)?;
-                unarchived_lineage = None;
+            if Instant::now() >= lineage_time
+                && archived_history.secure_archived_lineage(&lineage_anchor)?
+            {
+                lineage_time = Instant::now() + MIN_SCRUB_INTERVAL;
+            }
+            if Instant::now() >= mark_time {
+                archived_history.revoke_obsolete_marks()?;
+                mark_time = Instant::now() + MAX_REFRESH_INTERVAL;
             }
             let (result, now) = (archived_history.archive_pack(), Instant::now());
             if result != Ok(true) && now >= scrub_time {

@@ -10,7 +10,7 @@ use super::archive_link::ArchiveLink;
 use super::error::{HistoryError, Result};
 
 impl HistoryStore {
-    /// Fails if a snapshot at `height` would make the archive's writer skip blocks, or if
+    /// Fails if a snapshot at `height` would make the archive's writer skip blocks that are not lost, or if
     /// [`Self::verify_archived_blocks`] does.
     pub fn prepare_snapshot_installation(
         &self,
@@ -19,6 +19,8 @@ impl HistoryStore {
         if self.get_writable_link().is_some()
             && let Some(last_height) = self.find_last_archived_height()?
             && last_height + 1 < height
+            && !(self.list_lost_heights()?.iter())
+                .any(|lost| lost.start <= last_height + 1 && height <= lost.end)
         {
             return Err(LocalFault::Archive(format!(
                 "it ends at block {last_height}, so a writer that starts from a snapshot at height {height} would leave a gap"

@@ -64,18 +64,16 @@ impl HistoryStore {
 
     /// Returns this chain's `seeds_hash` at `height`, if the local seeds or those of a readable
     /// archived snapshot reach it.
-    fn find_seeds_hash(&self, link: &ArchiveLink, height: u64) -> Option<Hash> {
+    pub(super) fn find_seeds_hash(&self, link: &ArchiveLink, height: u64) -> Option<Hash> {
         let read_from_snapshot = |snapshot_height: u64| {
             let header = self.with_archive().find_header(snapshot_height).ok()??;
-            let read_object = |index| link.archive.read_snapshot_object(snapshot_height, index);
-            let manifest: Manifest = decode(&read_object(None).ok()?).ok()?;
-            let part = read_object(Some(manifest.subtrees.len() as u32)).ok()?;
-            let (anchor, seeds): (Hash, Vec<Hash>) = decode(&part).ok()?;
-            let later_count = snapshot_height.checked_sub(height)? as usize;
-            let (earlier, later) = seeds.split_at(seeds.len().checked_sub(later_count)?);
-            let extend_hash = |hash, seed| BlockHeader::extend_seeds_hash(&hash, seed);
-            let seeds_hash = earlier.iter().fold(anchor, extend_hash);
-            (later.iter().fold(seeds_hash, extend_hash) == header.seeds_hash).then_some(seeds_hash)
+            let bytes = link
+                .archive
+                .read_snapshot_object(snapshot_height, None)
+                .ok()?;
+            let manifest: Manifest = decode(&bytes).ok()?;
+            (manifest.header().id() == header.id())
+                .then(|| read_snapshot_seeds_hash(link, &manifest, height))?
         };
         let local_hash = self.without_archive().read_seeds_hash(height).ok()?;
         local_hash.or_else(|| {
@@ -83,4 +81,23 @@ impl HistoryStore {
             (heights.ok()?.into_iter().take(MAX_ATTEMPTS)).find_map(read_from_snapshot)
         })
     }
+}
+
+/// Returns the `seeds_hash` at `height` on the branch of the archived snapshot `manifest`, if its seeds
+/// are readable and reach that height.
+pub(super) fn read_snapshot_seeds_hash(
+    link: &ArchiveLink,
+    manifest: &Manifest,
+    height: u64,
+) -> Option<Hash> {
+    let (header, index) = (manifest.header(), manifest.subtrees.len() as u32);
+    let part = link
+        .archive
+        .read_snapshot_object(header.height, Some(index));
+    let (anchor, seeds): (Hash, Vec<Hash>) = decode(&part.ok()?).ok()?;
+    let later_count = header.height.checked_sub(height)? as usize;
+    let (earlier, later) = seeds.split_at(seeds.len().checked_sub(later_count)?);
+    let extend_hash = |hash, seed| BlockHeader::extend_seeds_hash(&hash, seed);
+    let seeds_hash = earlier.iter().fold(anchor, extend_hash);
+    (later.iter().fold(seeds_hash, extend_hash) == header.seeds_hash).then_some(seeds_hash)
 }

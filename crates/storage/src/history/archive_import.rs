@@ -107,7 +107,8 @@ impl HistoryStore {
                     }
                 }
             }
-            Ok(last_height)
+            let forks = self.list_fork_directories(link)?.into_iter();
+            Ok(last_height.max(forks.map(|directory| directory.heights.end - 1).max()))
         };
         Ok(find_height().map_err(|error| link.report_error(error))?)
     }
@@ -166,7 +167,7 @@ impl HistoryStore {
 
     /// Opens the pack whose block at `height` is not abandoned, and returns where such blocks end.
     /// Until the pack with a recovery's first block is archived, that of the earlier incarnation has
-    /// the preceding blocks.
+    /// the preceding blocks, or that of another branch.
     pub(super) fn open_live_pack(
         &self,
         link: &ArchiveLink,
@@ -174,8 +175,31 @@ impl HistoryStore {
         height: u64,
         pattern: ReadPattern,
     ) -> error::Result<Option<(Pack, u64)>> {
+        let open_pack = |directories: &[BranchDirectory]| {
+            self.open_live_pack_among(link, directories, abandoned, height, pattern)
+        };
+        let own = open_pack(&link.archive.list_directories());
+        if !(own.as_ref()).map_or_else(HistoryError::is_corruption, Option::is_none) {
+            return own;
+        }
+        match open_pack(&self.list_fork_directories(link)?) {
+            Err(error) if !error.is_corruption() => Err(error),
+            live @ Ok(Some(_)) => live,
+            _ => own,
+        }
+    }
+
+    /// Like [`Self::open_live_pack`], in `directories` only.
+    pub(super) fn open_live_pack_among(
+        &self,
+        link: &ArchiveLink,
+        directories: &[BranchDirectory],
+        abandoned: &BTreeMap<Hash, u64>,
+        height: u64,
+        pattern: ReadPattern,
+    ) -> error::Result<Option<(Pack, u64)>> {
         let (end_height, mut result) = (self.get_pack_heights(height).end, None);
-        for directory in link.archive.list_directories().iter().rev() {
+        for directory in directories.iter().rev() {
             if directory.heights.start >= end_height || directory.heights.end <= height {
                 continue;
             }

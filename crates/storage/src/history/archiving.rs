@@ -204,7 +204,11 @@ impl HistoryStore {
         let heights = self.get_pack_heights(local.header.heights.start);
         let key = link.get_pack_key(&heights);
         let merged = match self.inspect_copy(link, &key, local, is_thorough)? {
-            ArchivedCopy::Sufficient => return Ok(()),
+            // Release 0.5.0 did not complete a pack from that of another branch.
+            ArchivedCopy::Sufficient => match self.merge_with_earlier_incarnation(link, local)? {
+                Some(merged) if merged.header.heights == heights => Some(merged),
+                _ => return Ok(()),
+            },
             ArchivedCopy::Missing => {
                 let merged = self.merge_with_earlier_incarnation(link, local)?;
                 let pack = merged.as_ref().unwrap_or(local);
@@ -312,7 +316,9 @@ impl HistoryStore {
         }
         let abandoned = link.list_marked_packs()?;
         let earlier = self.open_live_pack(link, &abandoned, start - 1, ReadPattern::Sequential);
+        let key = link.get_pack_key(&self.get_pack_heights(start));
         match earlier.and_then(|earlier| {
+            let earlier = earlier.filter(|(pack, _)| pack.file.get_name() != key);
             earlier.map_or(Ok(None), |(pack, _)| self.merge_packs(&pack, local))
         }) {
             Err(error) if error.is_corruption() => Ok(None),

@@ -1,5 +1,7 @@
 //! The list of segments, and its recovery from the files.
 
+mod unlisted_packs;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -97,15 +99,16 @@ impl Catalog {
                 catalog.push_segment(segment)?;
                 let log_start_height = catalog.get_heights().start;
                 catalog.packs = PackRange::load(&**file_system, &names, log_start_height)?;
-                if catalog.base.has_snapshot_ids() && catalog.get_local_heights().start == 0 {
-                    // They are of no use, and wrong for a state that is rebuilt from genesis.
-                    Arc::make_mut(&mut catalog.base).transaction_ids = None;
-                }
                 catalog.detached = DetachedHistory::load(
                     file_system,
                     catalog.base.first_segment_number,
                     catalog.get_local_heights().start,
                 )?;
+                catalog.adopt_unlisted_packs(&**file_system, &names, config)?;
+                if catalog.base.has_snapshot_ids() && catalog.get_local_heights().start == 0 {
+                    // They are of no use, and wrong for a state that is rebuilt from genesis.
+                    Arc::make_mut(&mut catalog.base).transaction_ids = None;
+                }
                 let detached_names = catalog
                     .detached
                     .list_transient_files(config.pack_block_count);

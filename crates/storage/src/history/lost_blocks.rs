@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use meterchain_archive::ReadPattern;
 use meterchain_types::LocalFault;
 
 use super::HistoryStore;
@@ -13,26 +14,30 @@ use super::error::{HistoryError, Result};
 
 const PREFIX: &str = "lost/";
 
-impl ArchiveLink {
-    /// Reads the archive's declarations into `lost_heights`, and returns them.
-    pub(super) fn load_lost_heights(&self) -> Result<Vec<Range<u64>>> {
+impl HistoryStore {
+    /// Reads the archive's declarations into `lost_heights` of `link`, and returns them.
+    fn load_lost_heights(&self, link: &ArchiveLink) -> Result<Vec<Range<u64>>> {
         let parse_name = |name: &String| {
             let (first, last) = name.split_once('-')?;
             Some(first.parse().ok()?..last.parse::<u64>().ok()?.checked_add(1)?)
         };
         let mut ranges = Vec::new();
-        for directory in self.archive.list_directories() {
+        let own = (link.archive.list_directories().into_iter()).map(|own| (own, u64::MAX));
+        let forks = self.list_fork_directories(link)?.into_iter().map(|fork| {
+            let end_height = fork.heights.end;
+            (fork, end_height)
+        });
+        for (directory, end_height) in forks.chain(own) {
             let prefix = directory.prefix + PREFIX;
-            let names = self.archive.list_names(&prefix, usize::MAX);
+            let names = link.archive.list_names(&prefix, usize::MAX);
             let names = names.map_err(HistoryError::wrap_io("list", &prefix))?;
-            ranges.extend(names.iter().filter_map(parse_name));
+            let declared = names.iter().filter_map(parse_name);
+            ranges.extend(declared.filter(|lost: &Range<u64>| lost.end < end_height));
         }
-        self.lost_heights.lock().clone_from(&ranges);
+        link.lost_heights.lock().clone_from(&ranges);
         Ok(ranges)
     }
-}
 
-impl HistoryStore {
     /// Declares the blocks between the archive's end and a writer's first block as lost, because the
     /// network continues from that history, and returns their heights. An earlier gap stays a failure,
     /// since other nodes can have its blocks.
@@ -61,7 +66,7 @@ impl HistoryStore {
         let Some(link) = &self.0.archive else {
             return Ok(Vec::new());
         };
-        Ok((link.load_lost_heights()).map_err(|error| link.report_error(error))?)
+        Ok((self.load_lost_heights(link)).map_err(|error| link.report_error(error))?)
     }
 
     /// Adds the gap whose last pack starts at `gap_height` to `accepted_gaps` if a declaration
@@ -83,7 +88,7 @@ impl HistoryStore {
                     || self.open_archived_pack(link, lost.start - 1).is_ok())
                 && matches!(self.with_archive().find_header(lost.end), Ok(Some(_)))
         };
-        if !link.load_lost_heights()?.iter().any(explains_gap) {
+        if !self.load_lost_heights(link)?.iter().any(explains_gap) {
             return Err(error);
         }
         link.accepted_gaps.lock().insert(gap_height);
@@ -104,10 +109,17 @@ impl HistoryStore {
             _ => lost.contains(&height) && error.is_corruption(),
         };
         let ranges = link.lost_heights.lock().clone();
+        // The pack of another branch serves no read, so only this branch's directories count.
+        let is_absent = |height| {
+            let (directories, pattern) = (link.archive.list_directories(), ReadPattern::Sparse);
+            let pack = (link.list_marked_packs()).and_then(|marks| {
+                self.open_live_pack_among(link, &directories, &marks, height, pattern)
+            });
+            matches!(pack, Ok(None) | Err(HistoryError::MissingFile { .. }))
+        };
         // A declaration remains after a writer has filled its gap, or a later recovery has extended it.
         (ranges.iter().filter(is_cause).map(|lost| lost.end)).find(|&end_height| {
-            self.find_archived_id(end_height - 1) == Ok(None)
-                && matches!(self.find_header(end_height), Ok(Some(_)))
+            is_absent(end_height - 1) && matches!(self.find_header(end_height), Ok(Some(_)))
         })
     }
 

@@ -50,7 +50,7 @@ impl PackRange {
     }
 
     /// Reads the file, which must exist if the directory's `names` include a pack. Packs that end
-    /// before `log_start_height` belong to a history that a snapshot has replaced.
+    /// before `log_start_height` are not part of the latest range.
     pub fn load(
         file_system: &dyn FileSystem,
         names: &[String],

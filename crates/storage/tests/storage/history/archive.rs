@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::Arc;
@@ -76,7 +76,8 @@ impl ObjectStore for MemoryStore {
         self.check_availability()?;
         let objects = self.objects.lock();
         let names = objects.keys().filter_map(|key| key.strip_prefix(prefix));
-        Ok(names.take(limit).map(str::to_owned).collect())
+        let names = BTreeSet::from_iter(names.filter_map(|name| name.split('/').next()));
+        Ok(names.into_iter().take(limit).map(str::to_owned).collect())
     }
 }
 

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use meterchain_archive::Archive;
+use meterchain_storage::snapshot::Manifest;
 use meterchain_storage::{HistoryStore, MemoryFileSystem, SignedLineage};
 use meterchain_testkit::TestChain;
 use meterchain_types::{
     Block, BlockHeader, FinalBlock, Hash, Incarnation, Lineage, LocalFault, Recovery, Signature,
-    SignedHeader,
+    SignedHeader, encode,
 };
 
 use super::archive::*;
@@ -386,6 +387,123 @@ fn two_recoveries_within_one_pack_leave_one_history() {
         &create_resumed_reader(&objects, &chain, 34, Some(&signed)),
         &chain,
     );
+}
+
+#[test]
+fn a_second_recovery_keeps_the_blocks_that_only_the_dropped_incarnation_has_archived() {
+    let first = create_chain(11);
+    // With `is_upgraded`, release 0.5.0 has already archived an incomplete pack after the second recovery.
+    for (second_height, is_upgraded) in [(10, false), (9, false), (10, true)] {
+        let objects = Arc::<MemoryStore>::default();
+        let resumed = state_recovery(&Lineage::default(), 1, &first[10]);
+        let dropped_writer =
+            create_resumed_writer(&objects, &resume_chain(&first, 11, 16), &resumed);
+        archive_history(&dropped_writer).unwrap();
+        if !is_upgraded {
+            dropped_writer.archive_lineage(&resumed).unwrap();
+        }
+        let chain = resume_chain(&create_chain(20), second_height + 1, 40);
+        let signed = state_recovery(&Lineage::default(), 2, &chain[second_height]);
+        let create_writer = || {
+            let writer = create_late_writer(&objects, &chain[..=second_height], second_height);
+            writer.record_lineage(signed.clone()).unwrap();
+            writer
+        };
+        if is_upgraded {
+            let writer = create_writer();
+            assert_eq!(writer.declare_lost_blocks(), Ok(Some(8..10)));
+            extend_history(&writer, &chain[..12]).unwrap();
+            archive_history(&writer).unwrap();
+            dropped_writer.archive_lineage(&resumed).unwrap();
+        }
+        let writer = create_writer();
+        assert_eq!(writer.declare_lost_blocks(), Ok(None));
+        let last_height = if is_upgraded { 11 } else { second_height };
+        assert_eq!(follow_from_genesis(&writer, &chain), last_height as u64);
+        assert_eq!(
+            follow_from_genesis(&create_node(&objects, &first[..1]), &first),
+            10
+        );
+        extend_history(&writer, &chain).unwrap();
+        archive_history(&writer).unwrap();
+        expect_whole_chain(
+            &create_resumed_reader(&objects, &chain, 34, Some(&signed)),
+            &chain,
+        );
+    }
+}
+
+#[test]
+fn a_recovery_revokes_only_the_marks_of_the_blocks_that_it_continues() {
+    let marked = create_chain(26);
+    let other = resume_chain(&marked, 6, 26);
+    for (chain, height, expected_height) in [
+        (&marked, 25, 23),
+        (&marked, 13, 13),
+        (&marked, 5, 5),
+        (&other, 25, 5),
+    ] {
+        let objects = Arc::<MemoryStore>::default();
+        archive_history(&create_node(&objects, &marked)).unwrap();
+        mark_packs(&objects, &marked, 6, "pack");
+        let writer = create_late_writer(&objects, &chain[..=height], height);
+        (writer.record_lineage(state_recovery(&Lineage::default(), 1, &chain[height]))).unwrap();
+        writer.revoke_obsolete_marks().unwrap();
+        assert_eq!(follow_from_genesis(&writer, chain), expected_height);
+        assert_eq!(
+            writer.find_last_archived_height(),
+            Ok(Some(expected_height))
+        );
+    }
+}
+
+/// Archives the manifest and the seeds of a snapshot of protocol version 4 at the end of `chain`.
+fn archive_snapshot(writer: &HistoryStore, chain: &[FinalBlock]) {
+    let mut block = chain[chain.len() - 1].clone();
+    let mut header = block.block.header.header().clone();
+    let height = header.height;
+    header.protocol_version = 4;
+    block.block = Block::new(SignedHeader::new(header, Signature::ZERO), Vec::new());
+    let manifest = Manifest {
+        chain_id: Hash::ZERO,
+        block,
+        subtrees: Vec::new(),
+        history: None,
+        signed_lineage: None,
+    };
+    let seeds = Vec::from_iter(chain.iter().map(|stored| stored.block.header.seed()));
+    for (index, bytes) in [
+        (Some(0), encode(&(Hash::ZERO, seeds))),
+        (None, encode(&manifest)),
+    ] {
+        (writer
+            .get_archive()
+            .unwrap()
+            .write_snapshot_object(height, index, bytes.into()))
+        .unwrap();
+    }
+}
+
+#[test]
+fn a_snapshot_above_the_last_pack_counts_unless_release_0_4_0_has_abandoned_it() {
+    let (objects, abandoned) = (Arc::<MemoryStore>::default(), create_chain(31));
+    archive_history(&create_node(&objects, &abandoned[..12])).unwrap();
+    let writer = create_node(&objects, &abandoned[..6]);
+    archive_snapshot(&writer, &abandoned);
+    assert_eq!(writer.count_later_archived_blocks(None), Ok(25));
+    assert_eq!(
+        writer.find_last_archived_slot(None),
+        Ok(Some(get_block_slot(30)))
+    );
+
+    mark_packs(&objects, &abandoned[..12], 6, "pack");
+    assert_eq!(writer.count_later_archived_blocks(None), Ok(0));
+    let chain = resume_chain(&abandoned, 6, 21);
+    extend_history(&writer, &chain[..16]).unwrap();
+    archive_history(&writer).unwrap();
+    assert_eq!(writer.count_later_archived_blocks(None), Ok(0));
+    archive_snapshot(&writer, &chain);
+    assert_eq!(writer.count_later_archived_blocks(None), Ok(5));
 }
 
 #[test]

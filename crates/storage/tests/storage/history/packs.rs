@@ -33,6 +33,35 @@ fn packed_history_gives_the_same_answers_and_cursors_as_the_log() {
 }
 
 #[test]
+fn a_copy_with_an_outdated_list_of_packs_keeps_every_pack() {
+    let chain = create_chain(70);
+    // The pack at `missing_height` was created after the copy had listed the directory.
+    for missing_height in [None, Some(40)] {
+        let (file_system, store) = create_store(&chain[..30], &create_config());
+        pack_history(&store).unwrap();
+        let file = file_system.open_file("packs").unwrap();
+        let mut outdated_bytes = vec![0; file.get_length().unwrap() as usize];
+        file.read_at(0, &mut outdated_bytes).unwrap();
+        super::archive::extend_history(&store, &chain).unwrap();
+        (file_system
+            .open_file("packs")
+            .unwrap()
+            .write_at(0, &outdated_bytes))
+        .unwrap();
+        if let Some(height) = missing_height {
+            (file_system.remove_file(&format!("{height:012}.pack"))).unwrap();
+        }
+        for _ in 0..2 {
+            let store = open_store(&file_system, &create_config()).unwrap();
+            let expected =
+                Vec::from_iter(missing_height.map(|height| height..height + PACK_BLOCK_COUNT));
+            assert_eq!(store.list_missing_heights(), expected);
+            compare_with_chain(&store, &chain).unwrap();
+        }
+    }
+}
+
+#[test]
 fn deferred_packing_leaves_two_packs_in_the_log() {
     let (_, store) = create_store(&create_chain(70), &create_config());
     let count_packs = || std::iter::from_fn(|| store.pack_blocks().unwrap().then_some(())).count();
