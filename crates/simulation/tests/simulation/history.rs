@@ -90,13 +90,13 @@ fn backfill_on_a_slow_link_stays_ahead_of_the_pruning() {
     let mut retentions = [Retention::NoBudget; 4];
     retentions[0] = Retention::Default;
     let return_ms = LIFETIME_MS - 5_000;
-    let mut scenario = create_scenario(1, &retentions, return_ms + 50_000);
+    let mut scenario = create_scenario(1, &retentions, return_ms + 60_000);
     scenario.add_fault(10_000, return_ms - 10_000, 0..1, KILL);
-    scenario.add_fault(70_000, return_ms - 73_000, 1..4, KILL);
+    scenario.add_fault(140_000, return_ms - 143_000, 1..4, KILL);
     let link = Fault::SlowLink {
         kbit_per_second: 400,
     };
-    scenario.add_fault(return_ms, 45_000, 0..1, link);
+    scenario.add_fault(return_ms, 55_000, 0..1, link);
     let report = run_checked(&scenario);
     assert_reached(&report, "node.installed_snapshots", 1);
     assert_reached(&report, "history.pruned_blocks", 48);

@@ -40,6 +40,8 @@ impl HistoryStore {
             } else {
                 continue;
             };
+            // No parent id leads from the latest range to this pack.
+            let copy = copy.and_then(|()| self.record_pack_links(height));
             match copy {
                 Err(error) => result = result.and(Err(error)),
                 Ok(()) => {
@@ -55,6 +57,18 @@ impl HistoryStore {
             }
         }
         result
+    }
+
+    /// Durably records the id by which the archive's copy of the pack of `height` is known to be of this chain.
+    fn record_pack_links(&self, height: u64) -> Result<()> {
+        let (pack, ids) = (self.open_local_pack(height)?, self.open_pack_ids()?);
+        let heights = self.get_pack_heights(height);
+        if pack.header.heights.end == heights.end {
+            ids.write_id(heights.end, pack.read_last_id()?)?;
+            // Without the digests, the first search verifies the copy's indexes.
+            self.record_local_indexes(&pack).ok();
+        }
+        ids.sync(&*self.0.file_system)
     }
 
     /// The archive takes no pack that lacks its last blocks, but another node can have uploaded them.

@@ -60,6 +60,12 @@ impl PackIds {
             .map_err(HistoryError::wrap_io("write", PACK_IDS_FILE_NAME))
     }
 
+    /// Makes the file and its ids durable.
+    pub fn sync(&self, file_system: &dyn FileSystem) -> Result<()> {
+        (self.file.sync().and_then(|()| file_system.sync_directory()))
+            .map_err(HistoryError::wrap_io("sync", PACK_IDS_FILE_NAME))
+    }
+
     fn get_offset(&self, height: u64) -> u64 {
         height / self.pack_block_count * ENTRY_BYTES as u64
     }

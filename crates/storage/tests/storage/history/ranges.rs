@@ -140,6 +140,27 @@ fn lookup_continues_in_the_archive_after_the_last_block_of_an_earlier_range() {
     compare_with_chain(&store.with_archive(), &chain).unwrap();
 }
 
+#[test]
+fn writer_reads_a_pruned_earlier_range_that_no_seed_links() {
+    let (objects, chain) = (Arc::<MemoryStore>::default(), create_chain(40));
+    let (file_system, store) = create_store(&[], &create_config());
+    extend_history(&store, &chain[..8]).unwrap();
+    let (anchor, seed) = (
+        chain[38].block.header.seeds_hash,
+        chain[39].block.header.seed(),
+    );
+    (store.install_snapshot(&chain[39], anchor, vec![seed], Vec::new(), Vec::new())).unwrap();
+    let store = open_node(&file_system, &objects, create_config().segment_bytes).unwrap();
+    archive_history(&store).unwrap();
+    assert_eq!(store.list_earlier_heights(), []);
+    store.refresh_archive_start().unwrap();
+    let expected = BTreeSet::from_iter((0..8).chain([39]));
+    assert_eq!(
+        list_readable_heights(&store.with_archive(), &chain),
+        expected
+    );
+}
+
 /// Checks that a search by time finds the transactions of `heights` before the last one.
 fn check_search(store: &HistoryStore, chain: &[FinalBlock], heights: Range<u64>) {
     let filter = HistoryFilter {
