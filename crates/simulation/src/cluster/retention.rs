@@ -15,6 +15,13 @@ impl Cluster<'_> {
             return;
         }
         let ids = self.checker.lock().list_block_ids();
+        let peer_heights = BTreeSet::from_iter(
+            (self
+                .services
+                .iter()
+                .filter(|service| service.process.is_some()))
+            .flat_map(|service| service.stored_heights.iter().copied()),
+        );
         for (machine, service) in self.machines.iter().zip(&mut self.services) {
             if let Some((process, retention)) = service.process.as_ref().zip(service.retention)
                 && let Some(heights) = list_readable_heights(&process.history, &ids)
@@ -23,6 +30,25 @@ impl Cluster<'_> {
                 check_removed_blocks(&machine.name, node, (previous, &heights), &ids);
                 let removed_count = previous.difference(&heights).count();
                 (self.checker.lock()).add_count("history.pruned_blocks", removed_count as u64);
+                let last_height = previous.last().copied().unwrap_or(0);
+                let backfilled = Vec::from_iter(
+                    heights
+                        .range(..last_height)
+                        .filter(|height| !previous.contains(height)),
+                );
+                // Peers prune the lowest block first.
+                let lowest_missing = peer_heights
+                    .difference(&heights)
+                    .next()
+                    .copied()
+                    .unwrap_or(u64::MAX);
+                let early_count = backfilled
+                    .iter()
+                    .filter(|height| ***height > lowest_missing)
+                    .count();
+                let mut checker = self.checker.lock();
+                checker.add_count("history.backfilled_blocks", backfilled.len() as u64);
+                checker.add_count("history.blocks_backfilled_early", early_count as u64);
                 service.stored_heights = heights;
             }
         }

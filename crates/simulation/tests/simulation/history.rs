@@ -86,21 +86,15 @@ fn emptied_producer_fetches_the_old_blocks_once_their_only_holder_returns() {
 }
 
 #[test]
-fn backfill_on_a_slow_link_stays_ahead_of_the_pruning() {
-    let mut retentions = [Retention::NoBudget; 4];
-    retentions[0] = Retention::Default;
-    let return_ms = LIFETIME_MS - 5_000;
-    let mut scenario = create_scenario(1, &retentions, return_ms + 60_000);
-    scenario.add_fault(10_000, return_ms - 10_000, 0..1, KILL);
-    scenario.add_fault(140_000, return_ms - 143_000, 1..4, KILL);
+fn backfill_fetches_first_what_the_peers_prune_first() {
+    let (mut scenario, return_ms) = create_gap(Retention::Default);
     let link = Fault::SlowLink {
-        kbit_per_second: 400,
+        kbit_per_second: 600,
     };
-    scenario.add_fault(return_ms, 55_000, 0..1, link);
+    scenario.add_fault(return_ms, 25_000, 0..1, link);
     let report = run_checked(&scenario);
-    assert_reached(&report, "node.installed_snapshots", 1);
-    assert_reached(&report, "history.pruned_blocks", 48);
-    assert_eq!(report.get_count("history.lost_blocks"), 0);
+    assert_reached(&report, "history.backfilled_blocks", 16);
+    assert_eq!(report.get_count("history.blocks_backfilled_early"), 0);
 }
 
 #[test]

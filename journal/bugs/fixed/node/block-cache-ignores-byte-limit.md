@@ -12,4 +12,4 @@ beyond the one that is needed next.
 **Cost.** Those commands download blocks of over 32 MiB one at a time.
 
 **Test.** A listener without the method does not compile. In the tester's script the producer now peaks at 734 MiB and the follower at 551 MiB.
-The prefetch has `prefetched_responses_are_bounded_in_bytes_and_all_arrive_in_order`.
+The prefetch has `prefetched_responses_are_bounded_in_bytes_and_all_arrive_in_order`, which was seen to fail without the limit.

@@ -10,4 +10,4 @@ An emptied producer also stayed ready for minutes after the one peer with the ol
 **Cost.** The recent blocks below a snapshot arrive last, so `first_height` falls only when the gap closes. On a chain with lost blocks, each node that keeps every block makes one handshake a second with each peer that it knows.
 A peer that names blocks and does not supply them keeps such a node from being ready, and is logged.
 
-**Tests.** `backfill_fetches_exactly_the_gap_at_every_alignment` and `earlier_blocks_arrive_while_one_honest_peer_has_them`. Both of the tester's scripts no longer show the bug.
+**Tests.** The simulations `backfill_fetches_first_what_the_peers_prune_first` and `emptied_producer_fetches_the_old_blocks_once_their_only_holder_returns`, which were seen to fail with the old order and with the old pause put back. Both of the tester's scripts no longer show the bug.

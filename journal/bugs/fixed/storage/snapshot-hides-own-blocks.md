@@ -18,4 +18,5 @@ the latest range is known, as in any catch-up.
 
 **Tests.** `blocks_below_the_gap_of_format_5_are_served_passed_on_and_joined`, on a directory that 0.5.0 wrote,
 `blocks_from_before_a_snapshot_stay_readable_within_any_sufficient_budget` and `no_sequence_of_snapshots_insertions_and_power_losses_loses_a_block`.
-The tester's script no longer shows the bug.
+The last of them and the simulations `node_keeps_its_blocks_when_its_peers_have_pruned_the_next` and `surviving_blocks_reach_every_producer_after_a_recovery_from_a_newer_snapshot`
+were seen to fail when detached packs were hidden again. The tester's script no longer shows the bug.
