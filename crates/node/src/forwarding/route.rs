@@ -53,13 +53,15 @@ impl Router {
 
     /// Returns the route at the time `wall_us`, or `None` if `turns` is empty.
     pub fn select_route(&mut self, turns: &[Turn], head_slot: u64, wall_us: u64) -> Option<Route> {
+        // The open turn starts again on the abandoned head's parent.
+        let is_head_abandoned = head_slot < self.head_slot;
         if head_slot != self.head_slot {
             let block_time_us = get_block_time_us(head_slot).unwrap_or(u64::MAX);
             self.head_delay = Duration::from_micros(wall_us.saturating_sub(block_time_us));
             self.head_slot = head_slot;
         }
         let open_turn = turns.first()?;
-        if open_turn.round != self.open_round || wall_us < self.open_time_us {
+        if open_turn.round != self.open_round || wall_us < self.open_time_us || is_head_abandoned {
             (self.open_round, self.open_time_us) = (open_turn.round, wall_us);
         }
         let start_us = (self.open_time_us)
@@ -140,6 +142,14 @@ mod tests {
         let indexes = [130, 300, 350, 380, 600, 9_000]
             .map(|now_ms| select_indexes(&mut router, (HEAD_SLOT, 1), 220, now_ms));
         assert_eq!(indexes, [[0, 0], [0, 0], [0, 1], [1, 1], [1, 1], [1, 1]]);
+    }
+
+    #[test]
+    fn backlog_goes_to_the_turn_that_replaces_an_abandoned_head() {
+        let mut router = Router::default();
+        select_indexes(&mut router, (HEAD_SLOT + 1, 2), 2, 0);
+        let [_, backlog_index] = select_indexes(&mut router, (HEAD_SLOT, 2), 2, 830);
+        assert_eq!(backlog_index, 0);
     }
 
     #[test]
