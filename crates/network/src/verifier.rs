@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use meterchain_crypto::{HeaderError, verify_header};
+use meterchain_crypto::{HeaderError, get_quorum, verify_header};
 use meterchain_types::{
     Certificate, EpochConfig, FinalBlock, Hash, Lineage, Signature, SignedHeader,
 };
@@ -108,6 +108,13 @@ impl FinalityVerifier {
             .epochs
             .last_key_value()
             .map_or(0, |(epoch, _)| *epoch)
+    }
+
+    /// Returns how many producers of `epoch` may be faulty.
+    pub(crate) fn get_fault_bound(&self, epoch: u64) -> Result<usize, FinalityError> {
+        let count = (self.proven.lock().epochs.get(&epoch)).map(|config| config.producers.len());
+        let count = count.ok_or(FinalityError::UnknownEpoch(epoch))?;
+        Ok(count.saturating_sub(get_quorum(count)))
     }
 
     pub(crate) fn get_boundaries(&self, first_epoch: u64, limit: usize) -> Vec<CertifiedHeader> {

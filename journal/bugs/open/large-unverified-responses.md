@@ -4,8 +4,8 @@ Status: open.
 
 **Found by** a reviewer of the relay network.
 
-**Symptom.** A scripted peer with the network key announces 90 MiB, and the node keeps reading. While no honest peer
-serves the node, signed blocks can fill up to 4 GiB. A faulty producer can likewise occupy one core of a peer with
+**Symptom.** A scripted peer with the network key announces 90 MiB, and the node keeps reading. A
+[longer run](../fixed/node/stripped-run-fills-memory.md) is bounded by what honest leaders make. A faulty producer can likewise occupy one core of a peer with
 messages that need decoding.
 
 **Cause.** Only the certificate at the end of a response proves it, and the blocks that one certificate covers must

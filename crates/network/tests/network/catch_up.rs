@@ -174,3 +174,18 @@ fn catch_up_crosses_a_run_that_exceeds_the_frame_limit() {
         cluster.run_until(60, Cluster::is_converged).await;
     });
 }
+
+/// The peer's 220 MiB of blocks have transactions of every leader, so it must have removed certificates.
+#[test]
+fn run_that_honest_leaders_cannot_have_made_is_not_read_to_its_end() {
+    run_simulation(async |mut cluster| {
+        *cluster.chain.lock() = TestChain::new(1_000);
+        cluster.chain.lock().payload_bytes = 500 << 10;
+        (1..=450).for_each(|height| cluster.chain.lock().append_block(height == 450));
+        cluster.chain.lock().payload_bytes = 0;
+        cluster.add_producers(1).await;
+        cluster.add_followers(1).await;
+        cluster.run_slots(60).await;
+        assert_eq!(cluster.get_last_node().host.get_height(), 0);
+    });
+}
