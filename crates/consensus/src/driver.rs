@@ -23,6 +23,7 @@ use crate::control::{Availability, ControlActor, ControlSender};
 use crate::duplicate_key::DuplicateKeyDetector;
 use crate::elector::EpochElector;
 use crate::gate::journal;
+use crate::gate::owner::{claim_record, transfer_record};
 use crate::gate::poll::Poller;
 use crate::gate::record::VotingRecord;
 use crate::gate::rules::{DiskState, PollResult, VoteLimits};
@@ -106,6 +107,8 @@ impl<A: Application> Driver<A> {
         let epoch = start.config.epoch;
         let mut chain_status = self.chain_status.clone();
         let scheme = self.mesh.join_producer_set(&self.config, &start.config)?;
+        let public_key = self.config.keys.signing_key().public_key();
+        claim_record(&context, record, &start.config, public_key).await?;
         if record.get_disk_state(epoch) == DiskState::Superseded {
             tracing::warn!(
                 epoch,
@@ -118,6 +121,7 @@ impl<A: Application> Driver<A> {
             // A key that the current epoch does not list has not voted in any later one.
             wait_for(&mut chain_status, |status| status.live_epoch == Some(epoch)).await;
             record.store(epoch, 0).await?;
+            transfer_record(&context, public_key).await?;
             return std::future::pending().await;
         };
         let scheme = GatedScheme {

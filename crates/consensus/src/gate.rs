@@ -6,6 +6,7 @@
 
 pub(crate) mod journal;
 pub(crate) mod journal_end;
+pub(crate) mod owner;
 pub(crate) mod poll;
 pub(crate) mod record;
 pub mod rules;

@@ -10,6 +10,7 @@ use meterchain_platform::{NodeEvent, emit_event};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
+use super::owner::remove_owner;
 use super::rules::DiskState;
 use crate::partition::{is_corruption, remove_partition};
 use crate::{ConsensusError, RuntimeContext};
@@ -94,7 +95,7 @@ pub async fn authorize_voting(
     skip_through: u64,
 ) -> Result<(), ConsensusError> {
     write_entry(open_store(context).await?, Some((epoch, skip_through))).await?;
-    Ok(())
+    Ok(remove_owner(context).await?)
 }
 
 /// Returns the epoch and the `observe_through` of the record, or `None` if the disk is lost.

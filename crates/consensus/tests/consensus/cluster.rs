@@ -272,6 +272,14 @@ impl Cluster {
             .unwrap();
     }
 
+    /// Makes `epoch` the one in which nodes start.
+    pub fn append_epoch(&mut self, epoch: EpochConfig) {
+        let config = Arc::new(epoch);
+        Arc::make_mut(&mut self.epochs).push(config.clone());
+        self.current_epoch
+            .send_modify(|start| start.config = config);
+    }
+
     /// Adds a stopped node with an empty disk, and returns its index.
     pub fn add_node(&mut self) -> usize {
         self.records.push(Arc::default());

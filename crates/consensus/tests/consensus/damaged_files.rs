@@ -8,7 +8,7 @@ use futures::FutureExt;
 use meterchain_consensus::GateState;
 use tempfile::TempDir;
 
-use crate::cluster::{Cluster, wait_until};
+use crate::cluster::{Cluster, create_epoch, create_name, wait_until};
 
 /// The size of the runtime's file header, and of a journal page.
 const PAGE_BYTES: usize = 4_096;
@@ -150,5 +150,32 @@ fn launch_from_an_old_genesis_waits_for_the_survey() {
     (cluster.processes[&index].chain_status).send_modify(|status| status.is_surveyed = true);
     wait_until("the producer votes", || {
         status.get_gate_state() == GateState::Voting
+    });
+}
+
+#[test]
+fn disk_of_a_standby_is_lost_under_a_producers_key() {
+    let mut cluster = Cluster::start(&[&[0]]);
+    let index = cluster.add_node();
+    cluster.start_producer(index);
+    (cluster.processes[&index].chain_status).send_modify(|status| status.live_epoch = Some(0));
+    let record_path = cluster.directories[index].path().join(RECORD_FILES[1]);
+    wait_until("the standby has written its record", || {
+        (record_path.metadata()).is_ok_and(|metadata| metadata.len() > PAGE_BYTES as u64)
+    });
+    cluster.processes.clear();
+    cluster.directories.swap(0, index);
+    assert_disk_is_lost(&mut cluster);
+}
+
+#[test]
+fn disk_stays_intact_under_the_key_that_replaces_its_producers() {
+    let (mut cluster, _) = create_stopped_cluster();
+    let mut epoch = (*create_epoch(1, &[1])).clone();
+    epoch.producers[0].name = create_name(0);
+    cluster.append_epoch(epoch);
+    cluster.start_node(0, 1);
+    wait_until("the new key finalizes", || {
+        cluster.get_final_round(0) >= (1, 5)
     });
 }
