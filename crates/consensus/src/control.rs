@@ -97,14 +97,20 @@ pub enum Body {
         /// A view whose block the sender has lacked for long, and needs for any later vote.
         missing_view: Option<u64>,
     },
+    /// Accompanies each heartbeat while the sender is too slow for some valid reservation.
+    DrawCapacity {
+        /// The most fuel after a draw that the sender is fast enough for.
+        fuel: u64,
+    },
 }
 
 /// Orders the statuses of one process.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct StatusPosition {
-    /// Identifies the process. A clock can go back, so it does not order processes.
-    pub(crate) start_time_us: u64,
-    pub(crate) index: u64,
+    /// The low bits of the process's start time, which only identify it.
+    pub(crate) process_id: u32,
+    /// It wraps.
+    pub(crate) index: u32,
 }
 
 /// What a producer knows about the epoch. Only the certificates can be verified.
@@ -208,6 +214,9 @@ impl<A: Application> ControlActor<A> {
                 () = &mut timer => {
                     self.sender.send(&Recipients::All, Body::Heartbeat { reserved: 0 });
                     self.sender.send(&Recipients::All, Body::ClockRequest { request_time_us: read_clock_us() });
+                    if let Some(fuel) = self.status.get_own_draw_fuel() {
+                        self.sender.send(&Recipients::All, Body::DrawCapacity { fuel });
+                    }
                     if !self.status.can_vote() {
                         self.sender.send(&Recipients::All, Body::NotVoting);
                     }
@@ -279,6 +288,7 @@ impl<A: Application> ControlActor<A> {
                     self.record_status(&key, epoch, availability, missing_view);
                 }
             }
+            Body::DrawCapacity { fuel } => self.status.record_draw_fuel(&key, fuel),
             Body::Reserved(_) => {}
             _ if epoch != self.sender.epoch => {}
             Body::Beacon { view, .. } => {

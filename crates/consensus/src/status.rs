@@ -8,7 +8,7 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_runtime::Clock;
 use meterchain_crypto::get_quorum;
 use meterchain_platform::{PeerFilter, WallClock};
-use meterchain_types::{EpochConfig, LeaderSchedule, Name};
+use meterchain_types::{EpochConfig, LeaderSchedule, Name, Rules};
 use parking_lot::Mutex;
 
 use crate::clock_offset::{AgreedTime, CorrectedClock, PeerClock, read_monotonic_us};
@@ -63,6 +63,8 @@ struct Peer {
     abstention_tick: Option<u64>,
     /// The position of its latest status, and the tick at which that arrived.
     latest_status: Option<(StatusPosition, u64)>,
+    /// The most fuel after a draw that it has reported being fast enough for, and the tick of that report.
+    max_draw_fuel: Option<(u64, u64)>,
     clock: PeerClock,
     clock_reply_tick: u64,
 }
@@ -88,6 +90,7 @@ struct State {
     head_round: (u64, u64),
     /// The position of this producer's last status.
     status_position: StatusPosition,
+    max_draw_fuel: Option<u64>,
 }
 
 impl State {
@@ -125,7 +128,7 @@ impl std::fmt::Debug for ConsensusStatus {
 impl ConsensusStatus {
     pub(crate) fn new(monotonic_clock: impl Clock, config: &ConsensusConfig) -> Self {
         let status_position = StatusPosition {
-            start_time_us: read_monotonic_us(&monotonic_clock),
+            process_id: read_monotonic_us(&monotonic_clock) as u32,
             index: 0,
         };
         Self {
@@ -204,7 +207,7 @@ impl ConsensusStatus {
     /// Returns the position of this producer's next status.
     pub(crate) fn advance_status_position(&self) -> StatusPosition {
         let position = &mut self.state.lock().status_position;
-        position.index += 1;
+        position.index = position.index.wrapping_add(1);
         *position
     }
 
@@ -215,7 +218,8 @@ impl ConsensusStatus {
             return false;
         };
         let is_latest = peer.latest_status.is_none_or(|(latest, _)| {
-            latest.start_time_us != position.start_time_us || latest.index < position.index
+            latest.process_id != position.process_id
+                || position.index.wrapping_sub(latest.index).cast_signed() > 0
         });
         if is_latest {
             peer.latest_status = Some((position, *tick));
@@ -297,6 +301,35 @@ impl ConsensusStatus {
         let mut state = self.state.lock();
         state.head_round = (epoch, view);
         state.share_head_round();
+    }
+
+    /// Takes the most fuel after a draw that this producer is fast enough for, and tells its peers. Returns
+    /// the most that a quorum of active producers, this one among them, is fast enough for.
+    pub fn share_draw_fuel(&self, own_fuel: u64) -> u64 {
+        let mut state = self.state.lock();
+        state.max_draw_fuel = Some(own_fuel);
+        let peers = (state.peers.values()).filter(|peer| peer.is_active(state.tick));
+        let mut fuels = Vec::from_iter(peers.map(|peer| {
+            let report =
+                (peer.max_draw_fuel).filter(|(_, tick)| state.tick - tick <= RECONNECT_TICKS);
+            report.map_or(u64::MAX, |(fuel, _)| fuel)
+        }));
+        fuels.sort_unstable_by(|left, right| right.cmp(left));
+        fuels.truncate(get_quorum(state.peers.len() + 1) - 1);
+        fuels.into_iter().fold(own_fuel, u64::min)
+    }
+
+    /// Returns what [`Self::share_draw_fuel`] has taken, unless that allows every valid reservation.
+    pub(crate) fn get_own_draw_fuel(&self) -> Option<u64> {
+        let ceiling = Rules::LATEST.engine.draw_limits?.ceiling?;
+        (self.state.lock().max_draw_fuel).filter(|fuel| *fuel < ceiling.fuel)
+    }
+
+    pub(crate) fn record_draw_fuel(&self, key: &PublicKey, fuel: u64) {
+        let State { peers, tick, .. } = &mut *self.state.lock();
+        if let Some(peer) = peers.get_mut(key) {
+            peer.max_draw_fuel = Some((fuel, *tick));
+        }
     }
 
     /// Returns the epoch, view and leader of up to `count` views that are expected to make a block,
@@ -479,6 +512,7 @@ impl ConsensusStatus {
                 heartbeat_tick: None,
                 abstention_tick: None,
                 latest_status: None,
+                max_draw_fuel: None,
                 clock: PeerClock::default(),
                 clock_reply_tick: 0,
             };
@@ -632,11 +666,8 @@ mod tests {
             let [local_key, key] = [0, 1].map(|seed| PrivateKey::from_seed(seed).public_key());
             status.set_peers(&[(key.clone(), "p1".parse().unwrap())], &local_key);
             assert!(!status.has_ordered_statuses(&key));
-            let results = [(9, 2), (9, 1), (9, 2), (9, 3), (5, 1)].map(|(start_time_us, index)| {
-                let position = StatusPosition {
-                    start_time_us,
-                    index,
-                };
+            let results = [(9, 2), (9, 1), (9, 2), (9, 3), (5, 1)].map(|(process_id, index)| {
+                let position = StatusPosition { process_id, index };
                 status.record_status_position(&key, position)
             });
             assert_eq!(results, [true, false, false, true, true]);

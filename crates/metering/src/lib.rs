@@ -28,5 +28,5 @@ pub use random::{compute_resume_gap, compute_seed_input, derive_draw, find_wrong
 pub use recorder::{Recorder, RecorderConfig, compute_max_run_us};
 pub use replayer::{InvalidReceipt, Replayer};
 pub use source::{Checkpoint, CheckpointKind, InputSource, MeterValue, TimeRange, TimeStop};
-pub use time_limit::{TrialLimit, compute_draw_allowance_ns};
+pub use time_limit::{TrialLimit, compute_draw_allowance_ns, compute_max_draw_fuel};
 pub use watchdog::{AbandonReason, Interruption, RunCost, RunKind, SupervisedSource, Watchdog};

@@ -5,7 +5,9 @@
 //! would cancel its draw, so a run draws only if its reservation is expected to fit, and no clock then
 //! limits the action within that reservation. These decisions are local and never yield a verdict.
 
+use meterchain_platform::OperationTimes;
 use meterchain_types::Parameters;
+use meterchain_types::timing::VIEW_TIMEOUT;
 
 use crate::{AbandonReason, RunCost, compute_max_run_us};
 
@@ -17,6 +19,10 @@ const EXPECTED_NS_PER_FUEL: u64 = 2;
 const INTERPRETED_NS_PER_FUEL: u64 = 8;
 /// What cache misses or disk reads can take on the minimum hardware of `docs/operations/sizing.md`.
 const SLOWEST_NS_PER_FUEL: u64 = 32;
+/// The fuel of the cheapest access that can read a page.
+const FUEL_PER_READ: u128 = 6_250;
+/// A leader's run and its voters' replay take turns, and leave the rest of the timeout to the links and syncs.
+const MAX_DRAW_NS: u128 = VIEW_TIMEOUT.as_nanos() / 100 * 41;
 
 /// What one run may use. Times are those of [`RunCost::elapsed_ns`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +39,8 @@ pub struct TrialLimit {
     pub may_wait_for_disk: bool,
     /// Whether a draw's allowance is that of the slowest code.
     pub assumes_slowest_code: bool,
+    /// The most fuel that may be left of a reservation at its draw. See [`compute_max_draw_fuel`].
+    pub max_draw_fuel: u64,
 }
 
 impl TrialLimit {
@@ -43,6 +51,7 @@ impl TrialLimit {
         draw_elapsed_us: u64::MAX,
         may_wait_for_disk: true,
         assumes_slowest_code: false,
+        max_draw_fuel: u64::MAX,
     };
 }
 
@@ -54,6 +63,15 @@ pub fn compute_draw_allowance_ns(fuel: u64, assumes_slowest_code: bool) -> u64 {
         true => expected_ns.max(fuel.saturating_mul(SLOWEST_NS_PER_FUEL)),
         false => expected_ns,
     }
+}
+
+/// Returns the most fuel after a draw whose slowest use, on a machine with `times`, keeps its view
+/// within the timeout.
+pub fn compute_max_draw_fuel(times: OperationTimes) -> u64 {
+    let read_ns = times.read_time.as_nanos().checked_div(FUEL_PER_READ);
+    let ns_per_fuel = times.load_time.as_nanos().max(read_ns.unwrap_or(0));
+    let fuel = MAX_DRAW_NS.checked_div(ns_per_fuel);
+    (fuel.and_then(|fuel| u64::try_from(fuel).ok())).unwrap_or(u64::MAX)
 }
 
 /// Applies a [`TrialLimit`] to one run.
@@ -155,6 +173,7 @@ impl TimeLimit {
             true => expected_ns.max(compute_draw_allowance_ns(fuel, true)),
             false => expected_ns,
         };
-        elapsed_ns.saturating_add(allowance_ns) <= self.max_draw_ns
+        fuel <= self.trial.max_draw_fuel
+            && elapsed_ns.saturating_add(allowance_ns) <= self.max_draw_ns
     }
 }

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::OperationTimes;
 use crate::cpu_meter::CpuMeter;
 
 /// The time of day. It may be wrong and may jump in either direction.
@@ -33,6 +34,11 @@ pub trait CpuClock: Send + Sync {
     /// Returns the part of [`Self::work_ns`] that is declared waits. By default there are none.
     fn waited_ns(&self) -> u64 {
         0
+    }
+
+    /// Returns how slow this machine has lately been, without blocking. By default nothing is known.
+    fn get_operation_times(&self) -> OperationTimes {
+        OperationTimes::default()
     }
 }
 

@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use crate::{CpuClock, SystemClock};
+use crate::{CpuClock, OperationTimes, SystemClock};
 
 /// An interval of up to this length counts as CPU time. It bounds the waiting that one can hide.
 const MAX_EXTRAPOLATED_INTERVAL: Duration = Duration::from_micros(10);
@@ -56,6 +56,10 @@ impl CpuClock for CpuMeter {
 
     fn waited_ns(&self) -> u64 {
         crate::work_clock::read_waited_ns()
+    }
+
+    fn get_operation_times(&self) -> OperationTimes {
+        crate::speed_probe::get_operation_times()
     }
 }
 

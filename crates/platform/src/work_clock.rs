@@ -92,7 +92,10 @@ pub fn replace_disk_policy(policy: DiskPolicy) -> DiskPolicy {
 /// Calls `read` within [`measure_wait`], or returns `None` if the [`DiskPolicy`] forbids waiting.
 pub fn wait_for_disk<T>(read: impl FnOnce() -> T) -> Option<T> {
     if DISK_POLICY.get() == DiskPolicy::Wait {
-        return Some(measure_wait(read));
+        let start_time = std::time::Instant::now();
+        let result = measure_wait(read);
+        crate::speed_probe::record_read(start_time);
+        return Some(result);
     }
     DISK_POLICY.set(DiskPolicy::Missed);
     None

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, SystemTime};
 
 use commonware_runtime::{Clock, deterministic};
-use meterchain_platform::{Clocks, CpuClock, PeerFilter, WallClock};
+use meterchain_platform::{Clocks, CpuClock, OperationTimes, PeerFilter, WallClock};
 use meterchain_storage::{FileSystem, MemoryFileSystem};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
@@ -314,6 +314,17 @@ impl CpuClock for Machine {
     fn monotonic_ns(&self) -> u64 {
         let time = self.get_task_time().duration_since(SystemTime::UNIX_EPOCH);
         time.unwrap().as_nanos() as u64
+    }
+
+    /// It knows the processor's speed, as a probe would, but not the disk's.
+    fn get_operation_times(&self) -> OperationTimes {
+        let conditions = self.conditions.lock();
+        let slowdown =
+            (conditions.cpu_limit).map_or(1.0, |(quota, period)| period.div_duration_f64(quota));
+        OperationTimes {
+            load_time: conditions.fuel_time.mul_f64(slowdown),
+            ..OperationTimes::default()
+        }
     }
 
     fn work_ns(&self) -> u64 {

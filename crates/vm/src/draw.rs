@@ -4,7 +4,7 @@
 //! that limit, the player could leave just enough for a win. Whatever the player can influence
 //! therefore fails the transaction before it draws, or not at all.
 
-use meterchain_types::ErrorCode;
+use meterchain_types::{DrawLimits, ErrorCode, PagePrices};
 
 use crate::deferred_call::ModuleBudget;
 use crate::limits::{MAX_INPUTS, MAX_TOTAL_EVENT_BYTES};
@@ -73,18 +73,37 @@ impl Session<'_> {
     /// Refuses a reservation above the contract's draw limit. Only a run that outgrows its
     /// reservation can then reach that limit.
     fn apply_draw_limit(&mut self) -> Result<(), Halt> {
-        if self.call.rules.engine.draw_limits.is_none() {
+        let Some(limits) = self.call.rules.engine.draw_limits else {
             return Ok(());
-        }
-        let Some(max_fuel) = self.host.read_draw_limit()? else {
+        };
+        let draw_limit = self.host.read_draw_limit()?;
+        let ceiling_fuel = limits.ceiling.map(|ceiling| ceiling.fuel);
+        let Some(max_fuel) = draw_limit.into_iter().chain(ceiling_fuel).min() else {
             return Ok(());
         };
         if self.requested_fuel > max_fuel {
             return Err(ErrorCode::DrawLimitExceeded.into());
         }
         self.limit_fuel(max_fuel.saturating_add(self.prices.grow_memory.compute_fuel(1)));
-        self.limit_pages_and_modules(max_fuel);
+        if let Some(draw_limit) = draw_limit {
+            self.limit_pages_and_modules(draw_limit);
+        }
+        if max_fuel > limits.default_fuel {
+            self.path_budget = self.get_ceiling_prices(limits).map(PathBudget::new);
+        }
         Ok(())
+    }
+
+    /// Returns the prices at which the reservation's pages take only the time that its fuel leaves of the ceiling.
+    fn get_ceiling_prices(&self, limits: DrawLimits) -> Option<PagePrices> {
+        let ceiling =
+            (limits.ceiling).filter(|ceiling| self.requested_fuel > ceiling.uncounted_fuel)?;
+        let unreserved_fuel = ceiling.fuel.saturating_sub(self.requested_fuel);
+        let free_count = unreserved_fuel.checked_div(ceiling.fuel_per_free_page)?;
+        Some(PagePrices {
+            free_count: free_count.saturating_add(limits.pages.free_count),
+            ..limits.pages
+        })
     }
 
     /// Starts the budgets that follow a draw in a contract with the draw limit `max_fuel`.

@@ -15,4 +15,5 @@ first loaded turns. The p99 of the 45 s run is 1.7 to 1.9 s, and was below 750 m
 
 **Attempts.** A leader could prove its uplink with padding before each turn, which would double the traffic of every healthy one. Not built.
 
-**Tests.** `known_issue_two_thin_uplinks_of_seven_keep_the_99th_percentile_within_750_ms` is expected to fail. The test beside it starts two rotations later.
+**Tests.** `known_issue_two_thin_uplinks_of_seven_keep_the_99th_percentile_within_750_ms` is expected to fail. The test beside it starts two rotations later. That one is marginal: in 1 or 2 of 12 seeds,
+the first loaded turn is put off by a skip and falls into its window. Its own seed did so while a status was 15 bytes longer.

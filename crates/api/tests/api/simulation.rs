@@ -97,7 +97,7 @@ fn light_simulation_overtakes_heavy_ones_under_any_sender_names() {
         assert_eq!(simulate(0, 1).await.1["outcome"], "executed");
         let finished_count = Arc::new(AtomicUsize::new(0));
         let heavy_tasks = Vec::from_iter((0..HEAVY_COUNT).map(|index| {
-            let (request, finished_count) = (simulate(index % 6, 20_000), finished_count.clone());
+            let (request, finished_count) = (simulate(index % 6, 15_000), finished_count.clone());
             tokio::spawn(async move {
                 let (_, simulation) = request.await;
                 finished_count.fetch_add(1, Ordering::Relaxed);

@@ -121,7 +121,7 @@ pub const LIGHT_LIMIT: TrialLimit = TrialLimit {
     elapsed_us: 2_500,
     draw_elapsed_us: 64_000,
     may_wait_for_disk: true,
-    assumes_slowest_code: false,
+    ..TrialLimit::NONE
 };
 
 #[test]

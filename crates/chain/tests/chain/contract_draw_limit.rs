@@ -181,7 +181,7 @@ fn only_the_operator_sets_a_limit_and_deployments_keep_it() {
 
 #[test]
 fn longest_battle_runs_until_the_operator_sets_a_lower_limit() {
-    let mut chain = TestChain::default();
+    let mut chain = TestChain::with_rules(Rules::V5);
     let play = |chain: &TestChain| {
         let args = encode(&(parse_name("player1"), 20_000_u32));
         let transaction = chain.create_transaction("player0", "arcade", "battle", args);
@@ -288,4 +288,35 @@ fn formats_match_the_protocol_reference() {
     assert_eq!(encode(&action), [16, 1, b'a', 2, 0, 0, 0, 0, 0, 0, 0]);
     assert_eq!(state_key::draw_limit(&contract)[..], [15, 1, b'a']);
     assert_eq!(encode(&ErrorCode::DrawLimitExceeded), [38]);
+}
+
+#[test]
+fn no_contract_reserves_more_than_the_ceiling_whatever_its_limit() {
+    let mut chain = TestChain::default();
+    for limit in [None, Some(u64::MAX)] {
+        if let Some(fuel) = limit {
+            assert_eq!(set_limit(&mut chain, "operator", "probe", fuel), None);
+        }
+        let receipts =
+            [256_000_000, 256_000_001].map(|fuel| run_script(&chain, &[Reserve(fuel), Draw(1)]));
+        let expected = [None, Some(ErrorCode::DrawLimitExceeded)];
+        assert_eq!(receipts.map(|receipt| receipt.error_code), expected);
+    }
+}
+
+#[test]
+fn pages_are_free_only_for_the_time_that_a_reservation_leaves_of_the_ceiling() {
+    let chain = TestChain::default();
+    // The first scan counts 32 pages and each other one 16, so these count 1,600.
+    let measure_fuel = |reserved_fuel| {
+        let script = [&[Reserve(reserved_fuel), Draw(1)][..], &[GetNextKey(2); 99]].concat();
+        run_script(&chain, &script).fuel
+    };
+    let uncounted_fuel = measure_fuel(8_000_000);
+    for (reserved_fuel, paid_count) in [(252_400_000, 0), (252_406_250, 1), (256_000_000, 576)] {
+        assert_eq!(
+            measure_fuel(reserved_fuel) - uncounted_fuel,
+            paid_count * 12_000
+        );
+    }
 }

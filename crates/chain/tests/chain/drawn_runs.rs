@@ -170,7 +170,9 @@ fn slow_code_does_not_cancel_a_draw() {
         .into_iter()
         .flat_map(|rules| [(rules, 2_000), (rules, 20_000)])
     {
-        for (fuel, trial) in [(4_000_000, limit), (380_000_000, TrialLimit::NONE)] {
+        let ceiling = rules.engine.draw_limits.and_then(|limits| limits.ceiling);
+        let max_fuel = ceiling.map_or(380_000_000, |ceiling| ceiling.fuel);
+        for (fuel, trial) in [(4_000_000, limit), (max_fuel, TrialLimit::NONE)] {
             let script = [Reserve(fuel), Draw(1), Loop(fuel / 11), SetRow(1)];
             let work_clocks = create_chain_with_rules(rules, step_us / 10).clocks;
             for clocks in [create_steady_clocks(0, step_us * 1_000), work_clocks] {

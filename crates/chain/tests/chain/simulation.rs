@@ -26,10 +26,22 @@ fn simulate_transaction(
         .unwrap()
 }
 
+/// Returns the most rounds that a battle can reserve for.
+fn get_max_round_count(rules: &meterchain_types::Rules) -> u32 {
+    match rules.engine.draw_limits.and_then(|limits| limits.ceiling) {
+        Some(ceiling) => ((ceiling.fuel - 300_000) / 16_000) as u32,
+        None => 20_000,
+    }
+}
+
 #[test]
 fn suggestion_covers_every_arcade_action_on_the_slowest_producer() {
     for rules in meterchain_types::Rules::ALL {
-        check_arcade_suggestions(TestChain::with_rules(rules), 20_000, 1_000_000);
+        check_arcade_suggestions(
+            TestChain::with_rules(rules),
+            get_max_round_count(rules),
+            1_000_000,
+        );
     }
 }
 
@@ -37,7 +49,7 @@ fn suggestion_covers_every_arcade_action_on_the_slowest_producer() {
 fn longest_battle_succeeds_on_the_slowest_producer_for_no_more_than_its_ceiling() {
     for rules in meterchain_types::Rules::ALL {
         let chain = TestChain::with_rules(rules);
-        let args = encode(&(parse_name("player1"), 20_000_u32));
+        let args = encode(&(parse_name("player1"), get_max_round_count(rules)));
         let transaction = chain.create_transaction("player0", "arcade", "battle", args);
         let simulation = simulate_transaction(&chain, &transaction, 0).unwrap();
         let receipt = create_slow_producer(&chain).run_transaction(Transaction {

@@ -40,6 +40,8 @@ pub struct Costs {
     pub(crate) stall_debts: StallDebts,
     throttle: Throttle,
     pub(crate) slot: u64,
+    /// See [`CostLedger::replace_max_draw_fuel`].
+    pub(crate) max_draw_fuel: u64,
     producer_count: u64,
 }
 
@@ -51,6 +53,7 @@ impl CostLedger {
             stall_debts: StallDebts::default(),
             throttle: Throttle::new(epoch),
             slot: 0,
+            max_draw_fuel: u64::MAX,
             producer_count: epoch.producers.len() as u64,
         })))
     }
@@ -73,6 +76,12 @@ impl CostLedger {
         costs.stall_debts.apply_block();
         costs.throttle.apply_final(block, epoch);
         (costs.slot, costs.producer_count) = (block.header.slot, epoch.producers.len() as u64);
+    }
+
+    /// Holds back, before their draws, the calls that reserve more than this node and a quorum are fast enough for.
+    /// Returns the previous limit.
+    pub fn replace_max_draw_fuel(&self, fuel: u64) -> u64 {
+        std::mem::replace(&mut self.write_costs().max_draw_fuel, fuel)
     }
 
     /// Returns whether a leader may start `settlement` with `time_until_seal` left.

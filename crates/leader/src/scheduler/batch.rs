@@ -45,6 +45,8 @@ pub struct Batch {
     pub(super) slow_contracts: BTreeSet<Name>,
     /// Whether it is also set for every contract whose draw limit is at most the default.
     pub(super) are_limited_contracts_slow: bool,
+    /// See [`TrialLimit::max_draw_fuel`].
+    pub(super) max_draw_fuel: u64,
     /// The batch ends once it has started this many disk reads.
     pub(super) max_read_count: u64,
     pub(super) start_share: f64,
@@ -81,6 +83,7 @@ impl Batch {
             assumes_slowest_code: false,
             slow_contracts: BTreeSet::new(),
             are_limited_contracts_slow: false,
+            max_draw_fuel: u64::MAX,
             max_read_count,
             start_share: 0.0,
             items,
@@ -112,6 +115,7 @@ impl Batch {
         if let Some(limit) = limit {
             let limit = TrialLimit {
                 assumes_slowest_code: self.assumes_slowest_code,
+                max_draw_fuel: self.max_draw_fuel,
                 ..limit
             };
             builder.set_slow_contracts(

@@ -38,7 +38,7 @@ pub(super) const LIGHT_LIMIT: TrialLimit = TrialLimit {
     elapsed_us: MAX_LIGHT_COST_NS / 1_000,
     draw_elapsed_us: DRAW_GRACE_TIME.as_micros() as u64,
     may_wait_for_disk: false,
-    assumes_slowest_code: false,
+    ..TrialLimit::NONE
 };
 
 fn compute_heavy_time(time_until_seal: Duration) -> Duration {

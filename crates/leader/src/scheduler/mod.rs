@@ -201,7 +201,9 @@ impl Selector {
     /// Sets the fields of `batch` that depend on the time at which it starts.
     fn prepare_start(&self, batch: &mut Batch, room: &RemainingBudget) {
         batch.start_share = room.used_share;
-        let debts = &self.ledger.read_costs().stall_debts;
+        let costs = self.ledger.read_costs();
+        batch.max_draw_fuel = costs.max_draw_fuel;
+        let debts = &costs.stall_debts;
         let is_slot_start =
             batch.queue == Queue::Heavy && room.time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL;
         batch.slow_contracts = debts.list_slow_contracts(is_slot_start);

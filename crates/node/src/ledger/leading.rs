@@ -1,12 +1,14 @@
 //! Carries out the proposer's decisions, and shares what a leader needs compiled.
 
 use meterchain_consensus::Channel;
+use meterchain_metering::compute_max_draw_fuel;
 use meterchain_platform::{NodeEvent, emit_event};
-use meterchain_types::{Hash, LocalFault, Name};
+use meterchain_types::{Hash, LocalFault, Name, Rules};
 use tracing::{debug, warn};
 
 use super::Ledger;
 use super::proposer::{Build, DeclineReason, ProposerAction};
+use crate::peers::Mesh;
 use crate::wire::{BlockMessage, Round};
 
 impl Ledger {
@@ -88,6 +90,24 @@ impl Ledger {
             }
         }
         Ok(false)
+    }
+
+    /// Holds back the draws whose slowest outcome would make this node or a quorum outlast a view.
+    pub(super) fn limit_draws(&self, mesh: &Mesh) {
+        let times = self.services.clocks.cpu.get_operation_times();
+        let max_fuel = mesh.status.share_draw_fuel(compute_max_draw_fuel(times));
+        let previous_fuel =
+            (self.services.mempool.get_cost_ledger()).replace_max_draw_fuel(max_fuel);
+        let default_fuel =
+            (Rules::LATEST.engine.draw_limits).map_or(0, |limits| limits.default_fuel);
+        if max_fuel < default_fuel && previous_fuel >= default_fuel {
+            warn!(
+                max_fuel,
+                ?times.load_time,
+                ?times.read_time,
+                "holding back draws that reserve more than max_fuel, because this producer or a quorum is too slow"
+            );
+        }
     }
 
     /// Accepts one request from the leader of each round that has begun.

@@ -349,6 +349,7 @@ impl Ledger {
             (mesh.status).set_schedule(self.fork_choice.get_final_state().schedule.clone());
             let Round { epoch, view } = self.services.progress.borrow().head_round;
             mesh.status.set_head_round(epoch, view);
+            self.limit_draws(mesh);
         }
     }
 

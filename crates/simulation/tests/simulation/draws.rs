@@ -199,3 +199,15 @@ fn slow_reads_of_some_producers_cancel_no_draw() {
     );
     check_draws(&scenario);
 }
+
+/// A loss would take 30 s on a slow machine. Machine 0 gets the calls, and is fast in the second case.
+#[test]
+fn producers_that_are_too_slow_for_a_reservation_do_not_draw() {
+    [0, 1].into_par_iter().for_each(|first_slow_index| {
+        let long_flip = Flip(LosingPath::with_fuel(15_000_000));
+        let mut scenario = create_scenario(&[], &[PLAIN_FLIP, long_flip], 1_000);
+        let slow_code = SlowCode { ns_per_fuel: 2_000 };
+        scenario.add_fault(0, scenario.duration_ms, first_slow_index..4, slow_code);
+        assert!(check_draws(&scenario) >= FLIP_COUNT);
+    });
+}

@@ -202,6 +202,19 @@ pub struct DrawLimits {
     pub module_bytes: usize,
     /// What state accesses cost in addition after a draw, if the limit is at most the default.
     pub pages: PagePrices,
+    /// The limit of every contract, whatever its own.
+    pub ceiling: Option<DrawCeiling>,
+}
+
+/// Keeps any run after a draw, and its replay, within a view's timeout on the minimum hardware.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DrawCeiling {
+    /// The most fuel that any contract can reserve for a draw, and use after it.
+    pub fuel: u64,
+    /// Above the default limit, only a larger reservation counts pages. This one cannot read too many.
+    pub uncounted_fuel: u64,
+    /// One more page is free for each such amount by which the reservation is below `fuel`.
+    pub fuel_per_free_page: u64,
 }
 
 /// The fuel for the stored pages that the keys of state accesses can need in the worst case.
@@ -283,7 +296,20 @@ impl EngineRules {
                 free_count: 1_024,
                 fuel: 12_000,
             },
+            ceiling: None,
         }),
         ..Self::V3
+    };
+
+    pub(super) const V6: Self = Self {
+        draw_limits: Some(DrawLimits {
+            ceiling: Some(DrawCeiling {
+                fuel: 256_000_000,
+                uncounted_fuel: 8_000_000,
+                fuel_per_free_page: 6_250,
+            }),
+            ..Self::V5.draw_limits.unwrap()
+        }),
+        ..Self::V5
     };
 }

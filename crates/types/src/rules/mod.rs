@@ -8,8 +8,8 @@ mod scheduling;
 pub use self::billing::{OwedCallLimits, PasskeyPrice, ResourceRules, TieredPrice};
 pub use self::commitment::Commitment;
 pub use self::engine::{
-    DrawLimits, EngineRules, FuelCost, FuelSchedule, InstructionPrices, PagePrices, ProtectedFuel,
-    TimeRules,
+    DrawCeiling, DrawLimits, EngineRules, FuelCost, FuelSchedule, InstructionPrices, PagePrices,
+    ProtectedFuel, TimeRules,
 };
 pub use self::scheduling::ScheduleRules;
 use crate::{Incarnation, LocalFault};
@@ -265,6 +265,7 @@ impl Rules {
     /// Protocol version 6.
     pub const V6: &'static Self = &Self {
         version: 6,
+        engine: EngineRules::V6,
         has_sender_overdrafts: true,
         has_exempt_revocations: true,
         restricts_recovery_keys: true,

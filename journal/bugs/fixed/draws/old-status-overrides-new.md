@@ -8,6 +8,6 @@
 
 **Fix.** A status has an index and its process's start time, and one that another has overtaken is dropped. Release 0.5.0 cannot read that, so a peer that sends none gets the old kind too.
 
-**Cost.** 17 bytes in each status, and two statuses instead of one to a producer of 0.5.0.
+**Cost.** 9 bytes in each status, and two statuses instead of one to a producer of 0.5.0.
 
 **Test.** `status::tests::overtaken_status_is_dropped_unless_its_sender_has_restarted_or_was_downgraded`. It failed with the fix disabled.
