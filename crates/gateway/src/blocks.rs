@@ -9,8 +9,9 @@ use meterchain_state::MultiProof;
 use meterchain_types::{Block, SignedHeader};
 use tokio::time::timeout;
 
+use crate::bodies::needs_whole_block;
 use crate::error::{LinkError, Violation};
-use crate::recovery::ProvenOperator;
+use crate::recovery::{ProvenOperator, fetch_operator_keys};
 use crate::shared::{CALL_TIMEOUT, LONG_CALL_TIMEOUT, Session, Shared};
 use crate::state::ProvenState;
 use crate::state_reads::{MAX_BATCH_SIZE, create_request};
@@ -26,8 +27,6 @@ pub struct BlockQueue {
     pub last_header: Option<Arc<SignedHeader>>,
     /// The consecutive blocks up to that one which are above the API's head.
     unapplied: Vec<ProvenBlock>,
-    /// The operator's keys at the API's head.
-    pub operator: Option<ProvenOperator>,
 }
 
 impl BlockQueue {
@@ -77,6 +76,7 @@ impl Publisher<'_> {
             self.api.publish_certified_part(&proven);
         }
         let mut interests = shared.interests.lock();
+        interests.select_whole_blocks(needs_whole_block(&header));
         (proven.block.entries.iter())
             .for_each(|entry| interests.remove_final_id(&entry.transaction.id()));
         if is_jump {
@@ -120,10 +120,16 @@ impl Publisher<'_> {
         let contracts = (contracts.verify(&header.state_root))
             .filter(|state| state.read_entries(&create_contracts_read()).is_ok())
             .ok_or(Violation::WrongState(header.height))?;
-        let operator = match ProvenOperator::read_keys(&header, &contracts) {
-            Some(operator) => operator,
-            None => ProvenOperator::fetch_keys(&header, self.session).await?,
-        };
+        match ProvenOperator::read_keys(&header, &contracts) {
+            Some(operator) => operator.record_keys(shared),
+            // Only a follower of release 0.5.0, which ends with version 5, omits them.
+            None if needs_whole_block(&header) => {
+                let (shared, session, header) =
+                    (shared.clone(), self.session.clone(), header.clone());
+                tokio::spawn(async move { fetch_operator_keys(&shared, &header, &session).await });
+            }
+            None => return Err(Violation::WrongState(header.height).into()),
+        }
         let state = ProvenState::new(Arc::downgrade(shared), header.clone(), Some(contracts));
         for proven in &blocks {
             self.load_code(&state, &proven.block).await?;
@@ -134,7 +140,6 @@ impl Publisher<'_> {
             return Ok(());
         }
         queue.unapplied.drain(..blocks.len());
-        queue.operator = Some(operator);
         let head = RemoteHead {
             header: header.clone(),
             epoch,

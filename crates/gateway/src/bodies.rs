@@ -1,6 +1,7 @@
 //! Verifies the transactions and the totals of a block of protocol version 5.
 //!
 //! Its receipt tree covers only ids, and its `transactions_hash` is no tree, so this takes the whole block.
+//! New blocks arrive whole, and earlier ones are fetched.
 
 use std::sync::Arc;
 
@@ -12,7 +13,6 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use crate::error::{LinkError, Violation};
-use crate::link::Link;
 use crate::shared::Session;
 
 /// The digests of two million transactions.
@@ -66,9 +66,7 @@ impl BodyVerifier {
         is_live: bool,
     ) -> Result<(), LinkError> {
         let (header, entries) = (&proven.block.header, &proven.block.entries);
-        if proven.proof.entry_count == 0
-            || (header.get_rules()).is_ok_and(|rules| rules.has_complete_receipt_tree)
-        {
+        if proven.proof.entry_count == 0 || !needs_whole_block(header) {
             return Ok(());
         }
         let summary = self.load_summary(session, proven, is_live).await?;
@@ -99,14 +97,7 @@ impl BodyVerifier {
         }
         let block = match proven.block.entries.len() == proven.proof.entry_count as usize {
             true => proven.block.clone(),
-            false => {
-                let link = if is_live {
-                    &session.bodies
-                } else {
-                    &session.queries
-                };
-                fetch_whole_block(link, header).await?
-            }
+            false => fetch_whole_block(session, header).await?,
         };
         let summary = spawn_blocking(move || BodySummary::from_block(&block)).await;
         let summary = summary.map_err(LinkError::closed)?;
@@ -124,15 +115,23 @@ impl BodyVerifier {
     }
 }
 
-/// Returns `header` with the entries that `link` gives for it.
-async fn fetch_whole_block(link: &Link, header: &Arc<SignedHeader>) -> Result<Block, LinkError> {
+/// Returns whether only the whole body verifies a part of the block of `header`.
+pub fn needs_whole_block(header: &SignedHeader) -> bool {
+    !(header.get_rules()).is_ok_and(|rules| rules.has_complete_receipt_tree)
+}
+
+/// Returns `header` with the entries that `session` gives for it.
+async fn fetch_whole_block(
+    session: &Session,
+    header: &Arc<SignedHeader>,
+) -> Result<Block, LinkError> {
     let search = BlockSearch {
         selector: Selector::Everything,
         first_height: header.height,
         last_height: header.height,
         should_skip_empty: false,
     };
-    match link.call(Request::FindBlock(search)).await? {
+    match session.call(Request::FindBlock(search)).await? {
         Reply::Block(_, Some(whole)) => Ok(Block {
             header: header.clone(),
             entries: whole.block.entries,

@@ -70,8 +70,7 @@ async fn run_session(
     follower_index: usize,
 ) -> Result<Arc<SignedLineage>, Arc<LinkError>> {
     let follower = &shared.followers[follower_index];
-    let ((feed, feed_connection), (queries, query_connection), (bodies, body_connection)) = tokio::try_join!(
-        Link::connect(&follower.address),
+    let ((feed, feed_connection), (queries, query_connection)) = tokio::try_join!(
         Link::connect(&follower.address),
         Link::connect(&follower.address)
     )?;
@@ -80,7 +79,6 @@ async fn run_session(
         follower_index,
         feed,
         queries,
-        bodies,
         end,
     });
     let is_reachable = || {
@@ -102,7 +100,6 @@ async fn run_session(
         _ = end_receiver.changed() => LinkError::closed("the session has ended"),
         end = feed_connection.carry_messages(Some(input), is_reachable) => get_error(end),
         end = query_connection.carry_messages(None, is_reachable) => get_error(end),
-        end = body_connection.carry_messages(None, is_reachable) => get_error(end),
         end = session.feed.send_pings() => get_error(end),
         end = handle_messages(publisher, follower, messages) => match end {
             Ok(lineage) => return Ok(lineage),

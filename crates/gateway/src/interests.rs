@@ -18,6 +18,7 @@ pub struct Interests {
     ids: HashMap<TransactionId, WatchedId>,
     selectors: HashMap<Selector, SelectorUse>,
     row_queries: HashMap<u64, Arc<RowQuery>>,
+    has_whole_blocks: bool,
 }
 
 #[derive(Default)]
@@ -144,6 +145,18 @@ impl Interests {
                 let (selector, _) = entry.remove_entry();
                 self.send_message(GatewayMessage::RemoveSelector(selector));
             }
+        }
+    }
+
+    /// Makes later blocks have all entries, which a request for each would delay by a round trip.
+    pub fn select_whole_blocks(&mut self, is_selected: bool) {
+        match (
+            std::mem::replace(&mut self.has_whole_blocks, is_selected),
+            is_selected,
+        ) {
+            (false, true) => self.add_selector(&Selector::Everything),
+            (true, false) => self.remove_selector(&Selector::Everything),
+            _ => {}
         }
     }
 

@@ -8,9 +8,8 @@ use meterchain_chain::records::read_account;
 use meterchain_state::PartialState;
 use meterchain_storage::{OperatorKeys, SignedLineage};
 use meterchain_types::{Name, SignedHeader};
-use tokio::time::timeout;
 
-use crate::error::{LinkError, Violation};
+use crate::error::Violation;
 use crate::shared::{CALL_TIMEOUT, Follower, Session, Shared};
 use crate::state_reads::{create_request, verify_reply};
 use crate::supervisor::wait_for_followers;
@@ -32,12 +31,22 @@ impl ProvenOperator {
         })
     }
 
-    pub async fn fetch_keys(header: &SignedHeader, session: &Session) -> Result<Self, LinkError> {
-        let reads = [create_operator_read()];
-        let call = timeout(CALL_TIMEOUT, session.call(create_request(header, &reads)));
-        let state = verify_reply(header, call.await.map_err(LinkError::closed)??, &reads)?;
-        (state.and_then(|state| Self::read_keys(header, &state)))
-            .ok_or_else(|| LinkError::closed("it has not proven the operator's keys"))
+    /// Keeps them, unless the gateway has those of a later block.
+    pub fn record_keys(self, shared: &Shared) {
+        let mut known = shared.operator.lock();
+        known.take_if(|known| known.height < self.height);
+        known.get_or_insert(self);
+    }
+}
+
+/// Records the operator's keys after `header`, if `session` proves them in time.
+pub async fn fetch_operator_keys(shared: &Shared, header: &SignedHeader, session: &Session) {
+    let reads = [create_operator_read()];
+    let call = session.call(create_request(header, &reads));
+    let request = async { verify_reply(header, call.await?, &reads) };
+    let state = session.try_request(CALL_TIMEOUT, request).await.flatten();
+    if let Some(operator) = state.and_then(|state| ProvenOperator::read_keys(header, &state)) {
+        operator.record_keys(shared);
     }
 }
 
@@ -49,20 +58,21 @@ pub async fn check_lineage(
     signed: &Arc<SignedLineage>,
 ) -> Result<(), Violation> {
     signed.verify(&shared.resources.anchor)?;
-    let mut operator = shared.blocks.lock().operator.clone();
-    if operator.is_none() {
-        // A gateway without a state knows the blocks that its other followers have proven.
+    let head_height = (shared.head.borrow().as_ref()).map(|head| head.header.height);
+    let keys_height = (shared.operator.lock().as_ref()).map(|operator| operator.height);
+    if keys_height.is_none() || keys_height < head_height {
+        // The other followers have the states of the blocks that they have proven.
         let _check = shared.lineage_checks.read().await;
         follower.view.lock().error = Some("it reports a later recovery".to_owned());
         wait_for_followers(shared).await;
         let fetches = shared.followers.iter().filter_map(|follower| {
             let view = follower.view.lock();
             let (tip, session) = view.tip.clone().zip(view.session.clone())?;
-            Some(async move { ProvenOperator::fetch_keys(&tip, &session).await })
+            Some(async move { fetch_operator_keys(shared, &tip, &session).await })
         });
-        let operators = join_all(fetches).await.into_iter().flatten();
-        operator = operators.max_by_key(|operator| operator.height);
+        join_all(fetches).await;
     }
+    let operator = shared.operator.lock().clone();
     let is_refused = |operator: &ProvenOperator| {
         !(shared.verifier.lineage).shares_block(signed.lineage(), operator.height)
             && signed.check_signatures(&operator.keys).is_err()

@@ -21,6 +21,7 @@ use crate::interests::Interests;
 use crate::link::Link;
 use crate::metrics::Metrics;
 use crate::permits::Permits;
+use crate::recovery::ProvenOperator;
 use crate::state::{CodeCache, ProvenState};
 use crate::state_reads::ReadQueue;
 use crate::submissions::SubmissionQueue;
@@ -42,6 +43,8 @@ pub struct Shared {
     /// The session that sends the blocks and takes the requests. It changes under the locks of
     /// `blocks` and `interests`.
     pub active: watch::Sender<Option<Arc<Session>>>,
+    /// The latest keys of the operator that a follower has proven.
+    pub operator: Mutex<Option<ProvenOperator>>,
     pub blocks: Mutex<BlockQueue>,
     /// The height of the last of `blocks`.
     pub block_height: watch::Sender<u64>,
@@ -74,15 +77,13 @@ pub struct FollowerView {
     pub error: Option<String>,
 }
 
-/// The connections to one follower, until one fails or the follower is replaced.
+/// The connections to one follower, until either fails or the follower is replaced.
 pub struct Session {
     pub follower_index: usize,
     /// Blocks, and the requests whose order relative to them matters.
     pub feed: Arc<Link>,
     /// All other requests, whose large replies must not delay a block.
     pub queries: Arc<Link>,
-    /// The whole bodies of new blocks of protocol version 5, which must not wait behind those replies.
-    pub bodies: Arc<Link>,
     pub end: watch::Sender<Option<Arc<LinkError>>>,
 }
 
@@ -91,7 +92,7 @@ impl Session {
         (self.end).send_modify(|end| *end = end.take().or(Some(Arc::new(cause))));
     }
 
-    /// All connections have heartbeats, and those of `queries` wait behind no block.
+    /// Both connections have heartbeats, and those of `queries` wait behind no block.
     pub fn get_silence(&self) -> Duration {
         let silence = self.feed.arrivals.lock().silence;
         silence.min(self.queries.arrivals.lock().silence)
@@ -106,7 +107,7 @@ impl Session {
         self.end.borrow().is_none()
     }
 
-    /// Returns the output of `request` to a standby, if that arrives within `duration`.
+    /// Returns the output of `request`, if that arrives within `duration`. Invalid data closes the session.
     pub async fn try_request<T>(
         &self,
         duration: Duration,

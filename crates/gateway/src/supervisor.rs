@@ -18,6 +18,7 @@ use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::{sleep, timeout};
 use tracing::info;
 
+use crate::bodies::needs_whole_block;
 use crate::config::GatewayConfig;
 use crate::error::LinkError;
 use crate::failover::{Candidate, Failover, Position};
@@ -75,6 +76,7 @@ impl Gateway {
             lineage_checks: RwLock::new(()),
             followers: followers.collect(),
             active: watch::Sender::new(None),
+            operator: Mutex::default(),
             blocks: Mutex::default(),
             block_height: watch::Sender::new(0),
             interests: Mutex::default(),
@@ -207,7 +209,10 @@ async fn select_followers(shared: &Arc<Shared>) -> Infallible {
 
 /// Closing the previous session repeats its unanswered requests on `session`.
 fn activate_session(shared: &Arc<Shared>, session: Arc<Session>) {
+    let tip = (shared.followers[session.follower_index].view.lock().tip).clone();
     let (blocks, mut interests) = (shared.blocks.lock(), shared.interests.lock());
+    let header = blocks.last_header.as_ref().or(tip.as_ref());
+    interests.select_whole_blocks(header.is_some_and(|header| needs_whole_block(header)));
     let next_height = (blocks.last_header.as_ref()).map_or(0, |header| header.height + 1);
     interests.follow_link(session.feed.clone(), next_height);
     let pending = Vec::from_iter(interests.list_pending_transactions().cloned());

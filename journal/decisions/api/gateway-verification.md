@@ -7,7 +7,7 @@ came later and broke that, so a follower [could forge](../../bugs/fixed/api/gate
 
 ## Options
 
-Only the chosen ones were built.
+Only the chosen ones were built, unless stated.
 
 | Option | Result |
 |---|---|
@@ -17,7 +17,8 @@ Only the chosen ones were built.
 | Mark the fields as unverified | A socket has no header, and every receipt would have the mark |
 | A SHA-256 midstate and the rest of `transactions_hash` | Saves half on average, but proves no boundary: a player's arguments could hold a forged transaction |
 | A request for the transactions alone | Saves two fifths, but a follower of 0.5.0 lacks it |
-| Version 5: fetch the whole block with the existing search, and keep its digests | Chosen. A brief lookup skips it, since the tree covers all that it shows |
+| Version 5: request each new block whole | Built and replaced. The round trips were in series, so at 0.6 s the gateway [fell behind for good](../../bugs/fixed/api/gateway-falls-behind-on-version-5.md) |
+| Version 5: select every entry of new blocks, and fetch earlier ones with the existing search | Chosen. The digests are cached. A brief lookup skips it, since the tree covers all that it shows |
 
 ## Measurements
 
@@ -26,9 +27,11 @@ gateway 200 more on 200 sockets with feeds and rows. Three alternating runs of 1
 
 | Build and version | Median, ms | p99, ms | Gateway, cores |
 |---|---|---|---|
-| Before, 5 | 280, 277, 278 | 525, 523, 523 | 0.155, 0.089, 0.107 |
-| After, 5 | 284, 281, 285 | 530, 526, 531 | 0.108, 0.105, 0.116 |
-| After, 6 | 277, 281, 277 | 522, 527, 522 | 0.096, 0.114, 0.113 |
+| Before, 5 | 276, 284, 278 | 521, 532, 525 | 0.106, 0.125, 0.121 |
+| After, 5 | 295, 292, 288 | 543, 538, 535 | 0.133, 0.131, 0.128 |
+| After, 6 | 278, 277, 284 | 524, 522, 530 | 0.117, 0.098, 0.127 |
+
+With a request for each block, the medians on version 5 were 284, 281 and 285 ms against 280, 277 and 278, because the API then handled only the gateway's own entries.
 
 ## Beside 0.5.0
 

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use meterchain_api::link::{FollowerMessage, GatewayMessage, Reply, Request};
+use meterchain_api::link::{
+    FollowerMessage, Reply, Request, create_contracts_read, create_operator_read,
+};
 use meterchain_crypto::derive_devnet_key;
 use meterchain_storage::SignedLineage;
 use meterchain_testkit::{derive_full_key, parse_name};
@@ -193,6 +195,28 @@ fn standby_supplies_the_history_that_the_active_follower_lacks() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a final transaction is unknown")]
+fn known_issue_transaction_from_before_the_snapshot_of_every_follower_is_final() {
+    run_gateway_test(Rules::LATEST, async |mut fixture| {
+        let transactions = [sign_transfer(&fixture, "player0")];
+        fixture.follower.finalize_block(&transactions);
+        fixture.follower.finalize_block(&[]);
+        let mut replica = fixture.start_empty_replica().await;
+        replica.server.chain = fixture.follower.chain.clone();
+        (replica.server).install_snapshot(&[1, 2, 3].map(|height| fixture.read_block(height)));
+        let gateway = fixture.start_gateway_of([&replica.admin_address; 2]).await;
+        let [expected, actual] =
+            [&replica.server, &gateway.server].map(|server| server.submit_batch("", &transactions));
+        let (expected, actual) = (expected.await.unwrap(), actual.await.unwrap());
+        assert_eq!(actual[0]["error"], expected[0]["error"]);
+        assert_eq!(
+            actual[0]["status"], expected[0]["status"],
+            "known issue: a final transaction is unknown"
+        );
+    });
+}
+
+#[test]
 fn blocks_behind_a_slow_link_stay_old() {
     const DELAY_MS: u64 = 1_500;
     run_gateway_test(Rules::LATEST, async |mut fixture| {
@@ -307,26 +331,33 @@ fn recovery_by_a_replaced_operator_key_is_refused_by_running_and_starting_gatewa
 }
 
 #[test]
-fn operator_keys_are_read_from_a_follower_that_omits_them() {
+fn new_blocks_of_protocol_5_wait_for_no_reply_of_a_follower_that_omits_the_operator_keys() {
     run_gateway_test(Rules::V5, async |mut fixture| {
         let gateway = fixture.start_ready_gateway().await;
-        let (block, state) = fixture.follower.certify_block(&[]);
-        let proof = (state
-            .state
-            .prove_reads(&[meterchain_api::link::create_contracts_read()]))
-        .unwrap();
-        gateway.relays[0].set_filter(move |message| {
-            if let FollowerMessage::Applied { contracts, .. } = message {
-                *contracts = proof.clone();
-            }
-            true
-        });
-        gateway.relays[0].messages.lock().clear();
-        fixture.follower.apply_block(&(block, state));
-        fixture.wait_for_gateway(&gateway).await;
-        let is_read = |request: &Request| matches!(request, Request::ReadState { height: 2, .. });
-        assert!(count_requests(&gateway.relays[0], is_read) > 0);
-        let is_follow = |message: &GatewayMessage| matches!(message, GatewayMessage::Follow { .. });
-        assert!(!gateway.relays[0].messages.lock().iter().any(is_follow));
+        let relay = &gateway.relays[0];
+        // This loads the contract's code.
+        gateway.server.get_json("/v1/contracts/arcade/abi").await;
+        relay.hold_messages(|message| matches!(message, FollowerMessage::Reply(..)));
+        relay.messages.lock().clear();
+        for _ in 0..3 {
+            let transactions = ["player0", "player1"].map(|name| sign_transfer(&fixture, name));
+            let block = fixture.follower.chain.append_final_block(&transactions);
+            let state = fixture.follower.chain.head.clone();
+            let proof = state.state.prove_reads(&[create_contracts_read()]).unwrap();
+            relay.set_filter(move |message| {
+                if let FollowerMessage::Applied { contracts, .. } = message {
+                    *contracts = proof.clone();
+                }
+                true
+            });
+            fixture.follower.apply_block(&(block, state));
+            fixture.wait_for_gateway(&gateway).await;
+        }
+        let is_key_read = |request: &Request| matches!(request, Request::ReadState { height: 4, reads } if *reads == [create_operator_read()]);
+        wait_until(async || count_requests(relay, is_key_read) > 0).await;
+        assert_eq!(
+            count_requests(relay, |request| matches!(request, Request::FindBlock(_))),
+            0
+        );
     });
 }

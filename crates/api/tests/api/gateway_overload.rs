@@ -16,7 +16,7 @@ const LONG_DELAY: Duration = Duration::from_secs(1);
 
 #[test]
 fn overloaded_gateway_refuses_sockets_then_reads_then_submissions_and_sends_its_receipts() {
-    run_gateway_test(Rules::V5, async |mut fixture| {
+    run_gateway_test(Rules::LATEST, async |mut fixture| {
         let server = fixture.start_ready_gateway().await.server;
         let [accepted, refused] =
             ["player0", "player1"].map(|sender| sign_transfer(&fixture, sender));
@@ -61,7 +61,7 @@ fn overloaded_gateway_refuses_sockets_then_reads_then_submissions_and_sends_its_
 
 #[test]
 fn sockets_get_receipts_and_a_recent_status_while_the_follower_lags() {
-    run_gateway_test(Rules::V5, async |mut fixture| {
+    run_gateway_test(Rules::LATEST, async |mut fixture| {
         let server = fixture.start_ready_gateway().await.server;
         let mut socket = server.open_socket("").await;
         fixture.follower.set_phase(SyncPhase::Lagging);
@@ -92,7 +92,7 @@ fn sockets_get_receipts_and_a_recent_status_while_the_follower_lags() {
 
 #[test]
 fn late_refusal_reaches_the_socket_and_later_submissions_are_refused_until_then() {
-    run_gateway_test(Rules::V5, async |mut fixture| {
+    run_gateway_test(Rules::LATEST, async |mut fixture| {
         let gateway = fixture.start_ready_gateway().await;
         let [first, later, finalized] =
             ["nobody", "noone", "player0"].map(|sender| sign_transfer(&fixture, sender));
@@ -139,7 +139,7 @@ fn late_refusal_reaches_the_socket_and_later_submissions_are_refused_until_then(
 
 #[test]
 fn successors_refusal_is_withheld_if_the_failed_follower_may_have_admitted_the_transaction() {
-    run_gateway_test(Rules::V5, async |mut fixture| {
+    run_gateway_test(Rules::LATEST, async |mut fixture| {
         let gateway = fixture.start_ready_gateway().await;
         let transaction = sign_transfer(&fixture, "player0");
         let mut socket = gateway.server.open_socket("").await;
@@ -167,7 +167,7 @@ fn successors_refusal_is_withheld_if_the_failed_follower_may_have_admitted_the_t
 
 #[test]
 fn status_is_pending_while_only_the_gateway_has_the_transaction_and_503_if_the_lookup_fails() {
-    run_gateway_test(Rules::V5, async |fixture| {
+    run_gateway_test(Rules::LATEST, async |fixture| {
         let gateway = fixture.start_ready_gateway().await;
         let transaction = sign_transfer(&fixture, "player0");
         let path = format!("/v1/transactions/{}", transaction.id());

@@ -31,7 +31,7 @@ pub fn count_requests(relay: &Relay, is_counted: impl Fn(&Request) -> bool) -> u
 
 #[test]
 fn gateway_gets_only_its_own_receipts_and_they_equal_those_of_the_follower() {
-    run_gateway_test(Rules::V5, async |mut fixture| {
+    run_gateway_test(Rules::LATEST, async |mut fixture| {
         let gateway = fixture.start_ready_gateway().await;
         let [own, waited, other] =
             ["player0", "player1", "player2"].map(|name| sign_transfer(&fixture, name));
@@ -81,7 +81,7 @@ fn gateway_gets_only_its_own_receipts_and_they_equal_those_of_the_follower() {
 
 #[test]
 fn resend_from_another_gateway_finds_a_block_that_the_mempool_lacks() {
-    run_gateway_test(Rules::V5, async |mut fixture| {
+    run_gateway_test(Rules::LATEST, async |mut fixture| {
         let gateway = fixture.start_ready_gateway().await;
         let transaction = sign_transfer(&fixture, "player0");
         let results = (fixture.follower).submit_batch("", std::slice::from_ref(&transaction));
@@ -102,7 +102,7 @@ fn resend_from_another_gateway_finds_a_block_that_the_mempool_lacks() {
 
 #[test]
 fn refusal_and_expiry_reach_the_client() {
-    run_gateway_test(Rules::V5, async |mut fixture| {
+    run_gateway_test(Rules::LATEST, async |mut fixture| {
         let gateway = fixture.start_ready_gateway().await;
         let mut socket = gateway.server.open_socket("").await;
         socket
@@ -123,7 +123,7 @@ fn refusal_and_expiry_reach_the_client() {
 
 #[test]
 fn reads_equal_those_of_the_follower_and_only_forwarded_ones_are_marked() {
-    run_gateway_test(Rules::V5, async |mut fixture| {
+    run_gateway_test(Rules::LATEST, async |mut fixture| {
         let gateway = fixture.start_ready_gateway().await;
         let (old_row, old_path) = (
             fixture.follower.get_json(ROW_PATH).await,
@@ -178,7 +178,7 @@ fn reads_equal_those_of_the_follower_and_only_forwarded_ones_are_marked() {
 
 #[test]
 fn popular_row_is_fetched_once_for_each_height() {
-    run_gateway_test(Rules::V5, async |mut fixture| {
+    run_gateway_test(Rules::LATEST, async |mut fixture| {
         let gateway = fixture.start_ready_gateway().await;
         // This loads the contract's code.
         gateway.server.get_json(ROW_PATH).await;
@@ -204,7 +204,7 @@ fn popular_row_is_fetched_once_for_each_height() {
 
 #[test]
 fn feed_equals_that_of_the_follower_from_earlier_blocks_on() {
-    run_gateway_test(Rules::V5, async |mut fixture| {
+    run_gateway_test(Rules::LATEST, async |mut fixture| {
         let gateway = fixture.start_ready_gateway().await;
         let finalize_blocks = |fixture: &mut Fixture| {
             for senders in [
@@ -256,7 +256,7 @@ fn feed_equals_that_of_the_follower_from_earlier_blocks_on() {
 
 #[test]
 fn failover_from_a_silent_follower_resubmits_and_leaves_no_gap_or_repeat() {
-    run_gateway_test(Rules::V5, async |mut fixture| {
+    run_gateway_test(Rules::LATEST, async |mut fixture| {
         let gateway = fixture.start_ready_gateway().await;
         let [first, second, pending] =
             ["player0", "player0", "player1"].map(|name| sign_transfer(&fixture, name));
@@ -297,7 +297,7 @@ fn failover_from_a_silent_follower_resubmits_and_leaves_no_gap_or_repeat() {
 
 #[test]
 fn gateway_that_has_missed_many_blocks_finds_its_receipts_and_feeds() {
-    run_gateway_test(Rules::V5, async |mut fixture| {
+    run_gateway_test(Rules::LATEST, async |mut fixture| {
         let gateway = fixture.start_ready_gateway().await;
         let (mut feed, mut socket) = (
             gateway.server.open_socket("").await,
@@ -331,7 +331,7 @@ fn gateway_that_has_missed_many_blocks_finds_its_receipts_and_feeds() {
 #[test]
 fn transaction_of_a_skipped_block_stops_being_pending() {
     for has_failover in [true, false] {
-        run_gateway_test(Rules::V5, async |mut fixture| {
+        run_gateway_test(Rules::LATEST, async |mut fixture| {
             let gateway = fixture.start_ready_gateway().await;
             let transactions = ["player0", "player1"].map(|name| sign_transfer(&fixture, name));
             let results = gateway.server.submit_batch("", &transactions);
@@ -378,10 +378,12 @@ fn forged_block_is_refused_and_another_follower_gives_the_true_receipt() {
             |proven| {
                 let mut header = proven.block.header.header().clone();
                 Arc::make_mut(&mut proven.block.entries)[0].receipt.cpu_us += 1;
-                header.commitments =
-                    meterchain_types::BodyCommitments::of_entries(Rules::V5, &proven.block.entries);
+                header.commitments = meterchain_types::BodyCommitments::of_entries(
+                    Rules::LATEST,
+                    &proven.block.entries,
+                );
                 proven.proof =
-                    meterchain_types::ReceiptTree::build(Rules::V5, &proven.block.entries)
+                    meterchain_types::ReceiptTree::build(Rules::LATEST, &proven.block.entries)
                         .prove_entries(vec![0]);
                 // The follower even has the leader's key, and lacks only a quorum's votes.
                 let key = derive_devnet_key(header.producer.as_str());
@@ -397,7 +399,7 @@ fn forged_block_is_refused_and_another_follower_gives_the_true_receipt() {
     static CHAIN_ID: parking_lot::Mutex<meterchain_types::Hash> =
         parking_lot::Mutex::new(meterchain_types::Hash::ZERO);
     for (forge, cause) in forgeries {
-        run_gateway_test(Rules::V5, async |mut fixture| {
+        run_gateway_test(Rules::LATEST, async |mut fixture| {
             *CHAIN_ID.lock() = fixture.follower.chain.chain.id();
             let gateway = fixture.start_ready_gateway().await;
             let (mut socket, transaction) = (
@@ -462,7 +464,7 @@ fn forged_or_incomplete_state_and_unproven_finality_are_refused() {
         ),
     ];
     for (forge, cause) in forgeries {
-        run_gateway_test(Rules::V5, async |mut fixture| {
+        run_gateway_test(Rules::LATEST, async |mut fixture| {
             let gateway = fixture.start_ready_gateway().await;
             gateway.server.get_json("/v1/contracts/arcade/abi").await;
             gateway.enable_standby();
@@ -492,7 +494,7 @@ fn forged_or_incomplete_state_and_unproven_finality_are_refused() {
 
 #[test]
 fn gateway_follows_only_a_signed_recovery_and_then_refuses_the_old_incarnation() {
-    run_gateway_test(Rules::V5, async |mut fixture| {
+    run_gateway_test(Rules::LATEST, async |mut fixture| {
         let kept = fixture.follower.finalize_block(&[]);
         let abandoned = fixture.follower.chain.clone().append_final_block(&[]);
         let (gateway, deceived) = (
@@ -537,7 +539,7 @@ fn gateway_follows_only_a_signed_recovery_and_then_refuses_the_old_incarnation()
 
 #[test]
 fn retired_quorum_cannot_extend_its_epoch() {
-    run_gateway_test(Rules::V5, async |mut fixture| {
+    run_gateway_test(Rules::LATEST, async |mut fixture| {
         let gateway = fixture.start_ready_gateway().await;
         let (mut retired, epoch) = (
             fixture.follower.chain.clone(),
@@ -608,7 +610,7 @@ fn gateway_is_not_ready_below_protocol_5() {
 
 #[test]
 fn players_cannot_open_a_link() {
-    run_gateway_test(Rules::V5, async |fixture| {
+    run_gateway_test(Rules::LATEST, async |fixture| {
         let request = fixture.follower.build_get(meterchain_api::link::LINK_PATH);
         assert_eq!(get_error(request).await, "403 admin_only");
     });

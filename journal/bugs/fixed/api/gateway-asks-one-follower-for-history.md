@@ -6,7 +6,7 @@
 
 **Fix.** Lookups, searches, headers and forwarded requests go to each usable standby if the active follower lacks the history.
 
-If no reachable follower has the block, the answer stays `unknown` with `history_unavailable`, where a follower says `final` with that error. A snapshot leaves a node the ids without their blocks' headers, so it can prove nothing. Passing on its word was rejected, because any faulty follower could then call any transaction final.
+[If no follower has the block](../../open/gateway-cannot-prove-id-of-snapshot.md), the answer stays `unknown` with `history_unavailable`.
 
 **Cost.** One more request for each standby before such an error.
 

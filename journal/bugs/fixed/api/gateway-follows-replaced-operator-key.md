@@ -8,4 +8,4 @@
 
 **Cost.** One more key in each block's proof, or one more request with a follower of 0.5.0. A genuine recovery from before a change of the keys needs a restart of the gateway.
 
-**Test.** `recovery_by_a_replaced_operator_key_is_refused_by_running_and_starting_gateways` and `operator_keys_are_read_from_a_follower_that_omits_them`, both seen failing without the fix.
+**Test.** `recovery_by_a_replaced_operator_key_is_refused_by_running_and_starting_gateways`, seen failing without the fix.

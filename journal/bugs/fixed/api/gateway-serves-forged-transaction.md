@@ -6,6 +6,6 @@
 
 **Fix.** In version 6 the leaf has the transaction's digest and the root has the block's totals. On version 5 the gateway checks the whole block. [The decision](../../../decisions/api/gateway-verification.md) has the options.
 
-**Cost.** A change of `receipts_hash` in version 6, with no further hashing. On version 5 each gateway receives every block whole, which added about 5 ms to the median at 4,000 transactions a second.
+**Cost.** A change of `receipts_hash` in version 6, with no further hashing. On version 5 each gateway receives every block whole, which added about 12 ms to the median at 4,000 transactions a second.
 
 **Test.** `no_field_can_be_forged` and `no_field_can_be_forged_on_protocol_5`, both seen failing without the fix.
