@@ -360,6 +360,30 @@ fn lookup_pays_for_the_depth_that_longer_keys_add_only_before_version_5() {
     assert_eq!(charges_us[1], charges_us[0]);
 }
 
+#[test]
+#[should_panic(expected = "known issue: other keys raise a charge")]
+fn known_issue_other_keys_do_not_raise_the_charge_for_a_long_key() {
+    let text = r#"(module
+        (import "meterchain" "get_row" (func $get_row (param i32 i32 i32 i32) (result i32)))
+        (memory 1)
+        (func (export "run")
+            (memory.fill (i32.const 0) (i32.const 1) (i32.const 200))
+            (drop (call $get_row (i32.const 0) (i32.const 200) (i32.const 256) (i32.const 0)))))"#;
+    let charges_us = [0, 200].map(|row_count| {
+        let mut chain = TestChain::with_genesis(|genesis| {
+            genesis.contracts[1].code = wat::parse_str(text).unwrap();
+            genesis.contracts[1].rows = create_deep_rows(1, row_count);
+        });
+        let receipt = chain.run_script(&[]);
+        assert_eq!(receipt.error_code, None);
+        receipt.resource_us
+    });
+    assert_eq!(
+        charges_us[0], charges_us[1],
+        "known issue: other keys raise a charge"
+    );
+}
+
 /// Returns a deployment whose `max_cpu_us` covers its bytes, but not its compilation.
 fn create_underpaid_deployment(chain: &TestChain) -> Transaction {
     let code = wat::parse_str(format!("(memory 1) {}", "(func)".repeat(2_000))).unwrap();

@@ -2,7 +2,7 @@
 
 use meterchain_types::PROTOCOL_VERSION;
 
-use crate::support::{TestDevnet, wait_until};
+use crate::support::{TestDevnet, get_json, is_ready, wait_until};
 
 #[test]
 fn whole_network_recovers_from_backups() {
@@ -184,4 +184,33 @@ fn resumed_chain_repeats_no_seed() {
 #[test]
 fn resumed_chain_of_version_2_repeats_no_seed() {
     check_resumed_seeds(2);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a sole restored producer is not ready")]
+fn known_issue_sole_producer_that_is_restored_from_a_snapshot_is_ready_without_its_seeds() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 1");
+    let url = devnet.get_url("p0");
+    devnet.wait_for_height("p0", 3);
+    devnet.run_json(&format!(
+        "snapshot export --url {url} --output state.snapshot"
+    ));
+    for node_name in ["f0", "p0"] {
+        devnet.wipe_node(node_name);
+    }
+    let config = "--config net/nodes/p0/config.toml";
+    let imported = devnet.run_json(&format!("snapshot import {config} state.snapshot"));
+    let height = imported["height"].as_u64().unwrap();
+    devnet.run_json(&format!("chain resume {config} --height {height}"));
+    let seed = devnet.load_config("f0").relay.listen_address.to_string();
+    devnet.edit_config("p0", |config| config.relay.seeds = vec![seed]);
+    devnet.run_verb("start p0");
+    wait_until("p0 has made 10 blocks", || {
+        let status = get_json(&url, "/v1/status");
+        status.is_ok_and(|status| status["final_height"].as_u64() >= Some(height + 10))
+    });
+    assert!(
+        is_ready(&url),
+        "known issue: a sole restored producer is not ready"
+    );
 }

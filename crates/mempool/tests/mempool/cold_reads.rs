@@ -96,3 +96,17 @@ fn one_sender_gets_about_half_of_the_disk_and_delays_no_other_cold_read() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: accepted calls expire waiting for the disk")]
+fn known_issue_pool_accepts_no_more_reads_than_the_disk_can_do_before_the_expiry() {
+    let (mut node, _) = create_node();
+    let calls =
+        Vec::from_iter((0..6_000).map(|index| sign_reads(&node, index % 90, index as u32, 1)));
+    node.advance_slots(118);
+    assert_eq!(
+        node.count_expired(&calls),
+        0,
+        "known issue: accepted calls expire waiting for the disk"
+    );
+}

@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use meterchain_mempool::{Mempool, MempoolConfig, MempoolStatus, Origin};
-use meterchain_types::{Block, Outcome};
+use meterchain_types::{Block, Outcome, SLOT_DURATION_US};
 
 use crate::fixture::*;
 
@@ -190,12 +190,28 @@ fn varying_the_action_name_does_not_evade_the_throttle() {
     );
 }
 
-/// A block takes about ten of the calls, and each has a lifetime of 15 s.
 #[test]
 fn no_accepted_call_expires_in_a_lasting_overload_and_blocks_stay_full() {
+    check_lasting_overload(None);
+    check_lasting_overload(Some(0));
+}
+
+#[test]
+#[should_panic(expected = "accepted calls have expired")]
+fn known_issue_no_accepted_call_expires_in_an_overload_while_the_clock_is_ahead() {
+    check_lasting_overload(Some(120));
+}
+
+/// A block takes about ten of the calls, and each has a lifetime of 15 s. The node's clock is
+/// `clock_lead_slots` after the final block.
+fn check_lasting_overload(clock_lead_slots: Option<u64>) {
     let mut node = TestNode::with_defaults();
     let (mut accepted_count, mut entry_counts) = (0, Vec::new());
     while entry_counts.len() < 60 || node.mempool.get_status().pending_count > 0 {
+        if let Some(slot_count) = clock_lead_slots {
+            let slot = node.final_state.header.slot + slot_count;
+            node.mempool.set_time(slot * SLOT_DURATION_US);
+        }
         let sign_call = |_| {
             node.sign_modified(0, |body| {
                 body.action = "medium".parse().unwrap();
@@ -210,7 +226,7 @@ fn no_accepted_call_expires_in_a_lasting_overload_and_blocks_stay_full() {
     assert_eq!(
         entry_counts.iter().sum::<usize>(),
         accepted_count,
-        "{entry_counts:?}"
+        "accepted calls have expired: {entry_counts:?}"
     );
     let (saturated_count, later_count) =
         (entry_counts[3], entry_counts[10..60].iter().sum::<usize>());

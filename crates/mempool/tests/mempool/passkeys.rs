@@ -59,3 +59,24 @@ fn request_with_both_kinds_of_key_gets_its_answers_in_order() {
         );
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue: forged passkey signatures refuse a genuine one")]
+fn known_issue_flood_of_forged_passkey_signatures_spares_another_account() {
+    deterministic::Runner::default().start(|context| async {
+        let (mut node, admission) = start_node(context, 1 << 16);
+        let passkey = SoftwarePasskey::derive("tablet");
+        let key = AccountKey::full(passkey.public_key());
+        node.execute_system_action(get_player_name(1), SystemAction::AddKey { key });
+        let body = node.sign_call(1, "play").body().clone();
+        let mut requests = vec![vec![corrupt_signature(&sign_with_passkey(&node))]; 1_000];
+        requests.push(vec![passkey.sign_transaction(&node.chain.id(), body)]);
+        let submissions =
+            (requests.into_iter()).map(|request| admission.submit(request, Origin::Client));
+        assert_eq!(
+            get_codes(&join_all(submissions).await[1_000]),
+            ["pending"],
+            "known issue: forged passkey signatures refuse a genuine one"
+        );
+    });
+}

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use meterchain_simulation::{DiskFault, Fault, Report, Scenario, VotingStyle};
+use meterchain_simulation::{DiskFault, Fault, Report, Scenario, Topology, VotingStyle};
 use rayon::prelude::*;
 
 use crate::{assert_reached, run_checked};
@@ -111,6 +111,26 @@ fn two_degraded_producers_of_seven_keep_the_99th_percentile_within_750_ms() {
 fn known_issue_two_thin_uplinks_of_seven_keep_the_99th_percentile_within_750_ms() {
     let results = measure_degradations((7, 2), 0..45_000, &DEGRADATIONS[6..]);
     assert!(results[0].1 <= 750, "{results:?}");
+}
+
+/// Their hosts withhold a third of their time. Without that, the 99th percentile is 714 ms.
+#[test]
+#[should_panic(expected = "known issue: late leaders raise the p99")]
+fn known_issue_two_busy_hosts_of_seven_keep_the_99th_percentile_of_four_regions_within_850_ms() {
+    let mut scenario = Scenario {
+        topology: Topology::create_four_regions(),
+        transfers_per_second: 80,
+        ..create_loaded_network(7, 24_000)
+    };
+    for start_ms in (3_000..24_000).step_by(1_700) {
+        scenario.add_fault(start_ms, 550, [6], Fault::Pause);
+        scenario.add_fault(start_ms + 70, 550, [3], Fault::Pause);
+    }
+    let latency_ms = run_checked(&scenario).get_window_latency_ms(8_000..22_000, 99);
+    assert!(
+        latency_ms <= 850,
+        "known issue: late leaders raise the p99 to {latency_ms} ms"
+    );
 }
 
 #[test]

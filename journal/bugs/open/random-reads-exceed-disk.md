@@ -1,6 +1,6 @@
 # On a state that exceeds memory, calls with random keys can outrun the disk and expire
 
-Status: a [stated limit](../../../docs/reference/limits.md). Release 0.4.0 (4ac163fe) has the expected-failure tests that show it.
+Status: open.
 
 The [page log's measurements](../../decisions/storage/page-log.md) found it: p99 was 4 s for all players, and 28% expired with a cold cache. It was not repeated for this release, because the
 shared test machine had no room for such a state on each node.
