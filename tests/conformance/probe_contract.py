@@ -21,7 +21,7 @@ def create_struct(struct_name: str, /, **types: object) -> object:
 INTEGERS = [f"{sign}{bits}" for sign in "ui" for bits in (8, 16, 32, 64, 128)]
 # The names collide with keywords, with the libraries' types, and with each other.
 ITEM = create_struct("Call", call="u8", list={"list": "u16"}, **{"class": "bool", "Class": "bool"})
-OTHER_ITEM = create_struct("Call", _1="string", to_string={"tuple": ["u8"]})
+OTHER_ITEM = create_struct("Call", _1="string", to_string={"tuple": ["u8"]}, mro="u8", last="u8")
 SIDE = {"enum": {"name": "Side", "variants": ["heads", "tails"]}}
 MOVE = {
     "enum": {

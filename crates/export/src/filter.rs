@@ -70,8 +70,9 @@ impl RowFilter {
         let list_field = |name: &str| receipt[name].as_array().into_iter().flatten();
         let has_action = |item: &Value| is_equal(self.action, &item["action"]);
         let has_contract = |item: &Value| is_equal(self.contract, &item["contract"]);
+        let calls_action = || (iter_calls(receipt).chain(list_field("calls"))).any(has_action);
         match (subject, &self.topic) {
-            (_, Some(_)) if !iter_calls(receipt).any(has_action) => Vec::new(),
+            (_, Some(_)) if !calls_action() => Vec::new(),
             (Subject::Receipts, Some(_)) => {
                 Vec::from_iter(iter_calls(receipt).chain(list_field("calls")))
             }
@@ -82,7 +83,7 @@ impl RowFilter {
                 .filter_map(|index| receipt["events"].get(index.as_u64()? as usize))
                 .collect(),
             (Subject::Events, None) => list_field("events")
-                .filter(|event| has_contract(event) && iter_calls(receipt).any(has_action))
+                .filter(|event| has_contract(event) && calls_action())
                 .collect(),
         }
     }

@@ -93,17 +93,7 @@ impl Catalog {
     /// Creates and extends the tables of `schema`, and empties those whose rows it lacks.
     pub fn apply_schema(&mut self, schema: &Schema, operations: &mut Vec<Operation>) {
         for layout in schema.iter_layouts() {
-            let mut table = match self.tables.get(&layout.id) {
-                Some(table) => add_columns(self.dialect, table.clone(), layout, operations),
-                None => self.add_table(layout, operations),
-            };
-            if table.definition != layout.definition {
-                (table.definition, table.copied_key_hex) = (layout.definition, Some(String::new()));
-            }
-            if self.tables.get(&layout.id) != Some(&table) {
-                self.unsaved_ids.insert(layout.id.clone());
-                self.tables.insert(layout.id.clone(), table);
-            }
+            self.apply_layout(layout, operations);
         }
         for table in self.tables.values_mut() {
             if let TableId::Rows(contract, name) = &table.id
@@ -117,6 +107,36 @@ impl Catalog {
                 )));
                 self.unsaved_ids.insert(table.id.clone());
             }
+        }
+    }
+
+    /// Creates `count` of the tables of `schema` if more are missing, and returns whether it has.
+    pub fn create_tables_ahead(
+        &mut self,
+        schema: &Schema,
+        count: usize,
+        operations: &mut Vec<Operation>,
+    ) -> bool {
+        let is_missing = |layout: &&TableLayout| !self.tables.contains_key(&layout.id);
+        let layouts = Vec::from_iter(schema.iter_layouts().filter(is_missing).take(count + 1));
+        let has_more = layouts.len() > count;
+        if has_more {
+            (layouts[..count].iter()).for_each(|layout| self.apply_layout(layout, operations));
+        }
+        has_more
+    }
+
+    fn apply_layout(&mut self, layout: &TableLayout, operations: &mut Vec<Operation>) {
+        let mut table = match self.tables.get(&layout.id) {
+            Some(table) => add_columns(self.dialect, table.clone(), layout, operations),
+            None => self.add_table(layout, operations),
+        };
+        if table.definition != layout.definition {
+            (table.definition, table.copied_key_hex) = (layout.definition, Some(String::new()));
+        }
+        if self.tables.get(&layout.id) != Some(&table) {
+            self.unsaved_ids.insert(layout.id.clone());
+            self.tables.insert(layout.id.clone(), table);
         }
     }
 

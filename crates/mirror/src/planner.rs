@@ -26,6 +26,9 @@ use crate::source::Source;
 
 /// A transaction copies rows for this long, which delays the next blocks as much.
 const COPY_DURATION: Duration = Duration::from_millis(500);
+/// A transaction creates this many tables at most, and copies as many. PostgreSQL holds several locks
+/// for each until the commit, and by default has room for a few thousand.
+const MAX_TABLE_COUNT: usize = 100;
 
 pub struct PlannedTransaction {
     pub transaction: Transaction,
@@ -63,24 +66,23 @@ impl Planner {
         mut blocks: mpsc::UnboundedReceiver<QueuedBlock>,
         transactions: mpsc::Sender<PlannedTransaction>,
     ) -> anyhow::Result<()> {
-        let mut can_copy = false;
+        let (mut can_copy, mut queued) = (false, Vec::new());
         while let Ok(slot) = transactions.reserve().await {
-            let mut queued = match blocks.try_recv() {
-                Ok(block) => vec![block],
-                Err(TryRecvError::Empty) if can_copy => Vec::new(),
+            match blocks.try_recv() {
+                Ok(block) => queued.push(block),
+                Err(_) if !queued.is_empty() => {}
+                Err(TryRecvError::Empty) if can_copy => {}
                 Err(_) => match blocks.recv().await {
-                    Some(block) => vec![block],
+                    Some(block) => queued.push(block),
                     None => break,
                 },
-            };
-            queued.extend(std::iter::from_fn(|| blocks.try_recv().ok()));
-            let mut queued = Vec::from_iter(queued.into_iter().map(|(block, _permit)| block));
-            let (previous_cursor, mut operations) = (self.cursor.clone(), Vec::new());
-            for run in queued.chunk_by_mut(|left, right| Arc::ptr_eq(&left.schema, &right.schema)) {
-                block_in_place(|| self.add_blocks(run, &mut operations));
             }
-            let copied_row_count;
-            (copied_row_count, can_copy) = self.copy_tables(&mut operations).await?;
+            queued.extend(std::iter::from_fn(|| blocks.try_recv().ok()));
+            let (previous_cursor, mut operations) = (self.cursor.clone(), Vec::new());
+            let mut copied_row_count = 0;
+            if block_in_place(|| self.add_first_blocks(&mut queued, &mut operations)) {
+                (copied_row_count, can_copy) = self.copy_tables(&mut operations).await?;
+            }
             self.catalog.save_changes(&mut operations)?;
             self.cursor.is_complete = self.catalog.find_incomplete_table().is_none();
             if self.cursor != previous_cursor || !operations.is_empty() {
@@ -93,6 +95,28 @@ impl Planner {
             }
         }
         Ok(())
+    }
+
+    /// Takes the first blocks of `queued` that have one schema. Returns false if it has only created
+    /// some of their tables instead.
+    fn add_first_blocks(
+        &mut self,
+        queued: &mut Vec<QueuedBlock>,
+        operations: &mut Vec<Operation>,
+    ) -> bool {
+        let Some(schema) = queued.first().map(|(block, _)| block.schema.clone()) else {
+            return true;
+        };
+        let is_applied = self.has_schema && Arc::ptr_eq(&schema, &self.encoder.schema);
+        if !is_applied && (self.catalog).create_tables_ahead(&schema, MAX_TABLE_COUNT, operations) {
+            return false;
+        }
+        let count = (queued.iter())
+            .take_while(|(block, _)| Arc::ptr_eq(&block.schema, &schema))
+            .count();
+        let mut blocks = Vec::from_iter(queued.drain(..count).map(|(block, _permit)| block));
+        self.add_blocks(&mut blocks, operations);
+        true
     }
 
     /// `blocks` have one schema. Of several writes to a row, only the last reaches the database.
@@ -147,12 +171,13 @@ impl Planner {
         operations: &mut Vec<Operation>,
     ) -> anyhow::Result<(usize, bool)> {
         let (deadline, height) = (Instant::now() + COPY_DURATION, self.cursor.height);
-        let mut row_count = 0;
+        let (mut row_count, mut table_count) = (0, 0);
         while let Some((id, start_hex)) = self.catalog.find_incomplete_table() {
             let TableId::Rows(contract, name) = &id else {
                 anyhow::bail!("the catalog marks {id:?} as incomplete, but only rows are copied");
             };
-            if Instant::now() >= deadline {
+            table_count += 1;
+            if Instant::now() >= deadline || table_count > MAX_TABLE_COUNT {
                 return Ok((row_count, true));
             }
             let (mut end_hex, mut pages) = (Some(start_hex.clone()), Vec::new());
@@ -189,7 +214,8 @@ impl Planner {
                 .with_context(|| format!("the schema lacks the incomplete table {id:?}"))?;
             let table = self.catalog.get_sql_table(layout);
             let bounds = [(">", Some(&start_hex)), ("<=", end_hex.as_ref())];
-            let mut statement = format!(r#"DELETE FROM "{}" WHERE true"#, table.name);
+            // In SQLite, `true` can be the name of a column.
+            let mut statement = format!(r#"DELETE FROM "{}" WHERE 1 = 1"#, table.name);
             for (operator, key_hex) in bounds {
                 if let Some(id_hex) = key_hex.and_then(|hex| hex.get(2 * (name.len() + 1)..)) {
                     let id = (self.encoder.dialect).format_bytes(&const_hex::decode(id_hex)?);

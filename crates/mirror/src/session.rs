@@ -30,16 +30,17 @@ pub struct MirrorOptions {
     pub database: DatabaseUrl,
     /// The first block whose receipts and events a new mirror gets. The default is the next one.
     pub from_height: Option<u64>,
-    /// The mirror stops once all tables are complete at this height or a later one.
+    /// The mirror stops once all tables are complete at this height or a later one. 0 stands for the nodes' final height.
     pub until_height: Option<u64>,
 }
 
 impl MirrorOptions {
-    fn is_reached(&self, cursor: &Cursor) -> bool {
+    fn is_reached(&self, cursor: &Cursor, status: &NodeStatus) -> bool {
         cursor.is_complete
-            && self
-                .until_height
-                .is_some_and(|height| cursor.height >= height)
+            && self.until_height.is_some_and(|height| match height {
+                0 => cursor.height >= status.final_height,
+                _ => cursor.height >= height,
+            })
     }
 }
 
@@ -61,7 +62,7 @@ pub async fn run_mirror(client: Arc<Client>, options: &MirrorOptions) -> anyhow:
                 None => Database::connect(&options.database).await?,
             };
             if is_standby {
-                wait_for_takeover(&database, options).await?;
+                wait_for_takeover(&database, options, &client.select_node().await?).await?;
             }
             run_session(&client, &mut database, options).await
         };
@@ -110,9 +111,13 @@ fn is_transient(error: &anyhow::Error) -> bool {
     }
 }
 
-async fn wait_for_takeover(database: &Database, options: &MirrorOptions) -> anyhow::Result<()> {
+async fn wait_for_takeover(
+    database: &Database,
+    options: &MirrorOptions,
+    status: &NodeStatus,
+) -> anyhow::Result<()> {
     let (mut cursor, mut change_time) = (Cursor::read(database).await?, Instant::now());
-    while change_time.elapsed() < TAKEOVER_TIMEOUT && !options.is_reached(&cursor) {
+    while change_time.elapsed() < TAKEOVER_TIMEOUT && !options.is_reached(&cursor, status) {
         sleep(RETRY_DELAY).await;
         let next = Cursor::read(database).await?;
         if next.revision != cursor.revision {
@@ -133,7 +138,7 @@ async fn run_session(
         database.get_dialect(),
     );
     let (mut cursor, catalog) = open_mirror(&source, &status, database, options).await?;
-    if options.is_reached(&cursor) {
+    if options.is_reached(&cursor, &status) {
         return Ok(cursor.height);
     }
     tracing::info!(
@@ -179,7 +184,7 @@ async fn run_session(
             report_time = Instant::now();
         }
         cursor = next;
-        if options.is_reached(&cursor) {
+        if options.is_reached(&cursor, &status) {
             return Ok(height);
         }
     }

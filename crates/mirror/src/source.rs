@@ -39,8 +39,10 @@ pub struct Deployments {
 pub struct Source {
     pub client: Arc<Client>,
     incarnation: u32,
-    /// The nodes have neither an earlier state, nor the changes of this block or an earlier one.
-    first_state_height: AtomicU64,
+    /// The nodes have the changes of no block up to this one.
+    first_change_height: AtomicU64,
+    /// The nodes have no earlier rows. A gateway keeps those for much less time than changes.
+    first_row_height: AtomicU64,
 }
 
 impl Source {
@@ -49,7 +51,8 @@ impl Source {
         Self {
             incarnation: client.get_incarnation(),
             client,
-            first_state_height: AtomicU64::new(0),
+            first_change_height: AtomicU64::new(0),
+            first_row_height: AtomicU64::new(0),
         }
     }
 
@@ -87,16 +90,16 @@ impl Source {
         &self,
         path: &str,
         height: u64,
+        known_first_height: &AtomicU64,
     ) -> anyhow::Result<Option<T>> {
-        if height < self.first_state_height.load(Ordering::Relaxed) {
+        if height < known_first_height.load(Ordering::Relaxed) {
             return Ok(None);
         }
         match self.download_json(path).await {
             Err(error) => match error.downcast_ref() {
                 Some(ClientError::Api { error, .. }) if error.code == "state_unavailable" => {
                     let first_height = error.details["first_state_height"].as_u64();
-                    (self.first_state_height)
-                        .fetch_max(first_height.unwrap_or(0), Ordering::Relaxed);
+                    known_first_height.fetch_max(first_height.unwrap_or(0), Ordering::Relaxed);
                     Ok(None)
                 }
                 _ => Err(error),
@@ -125,7 +128,12 @@ impl Source {
 
     /// Waits until the block is final. Returns `None` if no node has its changes any longer.
     pub async fn download_changes(&self, height: u64) -> anyhow::Result<Option<BlockChanges>> {
-        (self.download_recent(&format!("/v1/blocks/{height}/changes"), height - 1)).await
+        (self.download_recent(
+            &format!("/v1/blocks/{height}/changes"),
+            height - 1,
+            &self.first_change_height,
+        ))
+        .await
     }
 
     /// Returns the undecoded rows after the key `cursor_hex`, or `None` if no node has `height` any longer.
@@ -137,7 +145,8 @@ impl Source {
     ) -> anyhow::Result<Option<RowPage>> {
         let query = format!("raw=true&limit={PAGE_SIZE}&height={height}&cursor={cursor_hex}");
         let path = format!("/v1/contracts/{contract}/tables/{table}/rows?{query}");
-        self.download_recent(&path, height).await
+        self.download_recent(&path, height, &self.first_row_height)
+            .await
     }
 
     pub async fn download_deployments(&self) -> anyhow::Result<Deployments> {

@@ -62,7 +62,7 @@ def create_everything(*, is_maximum: bool) -> dict[str, Any]:
         "lists": [None, [-1, 1]],
         "side": "tails" if is_maximum else None,
         "moves": moves if is_maximum else [],
-        "other": {"_1": "x", "to_string": [3]},
+        "other": {"_1": "x", "to_string": [3], "mro": 4, "last": 5},
     }
 
 

@@ -131,6 +131,14 @@ impl TableSelection {
             Some(position) if position.is_abandoned(network).await? => {
                 return Ok(Some(ABANDONED_REASON));
             }
+            // Its rows can have any age, and reading them again keeps the promise of a new run.
+            Some(Position {
+                next_cursor: None, ..
+            }) if !self.allow_mixed_heights => {
+                return Ok(Some(
+                    "an earlier run has read the rows, but not written the file",
+                ));
+            }
             Some(_) => {}
             None => spool.set_columns(self.download_columns(network).await?),
         }

@@ -230,6 +230,13 @@ fn retried_call_has_the_row_and_the_events_of_its_original_sender() {
     }
     let events = run_json("export events --contract vault --output all.csv");
     assert_eq!(events["row_count"], 1);
+    for subject in ["events", "events --topic player0"] {
+        let command = format!(
+            "export {subject} --action pay --output {}.csv",
+            subject.len()
+        );
+        assert_eq!(run_json(&command)["row_count"], 1, "{subject}");
+    }
     let transfers = run_json("export receipts --action transfer --output transfers.csv");
     assert_eq!(transfers["row_count"], 1);
 
@@ -297,6 +304,55 @@ fn receipt_that_a_large_response_left_undecoded_is_downloaded_again() {
             r#"{"count":2}"#
         );
     }
+}
+
+#[test]
+fn repeated_copy_has_the_current_rows() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 2");
+    let database = TestDatabase(format!("sqlite:{}", devnet.get_path("rows.db").display()));
+    let copy = format!(
+        "export follow --database {} --until-height 0 --devnet net",
+        database.0
+    );
+    let export = "export table arcade balances --output rows.csv --devnet net";
+    devnet.run_json(&copy);
+    interrupt_after_last_block(&devnet, export, "rows.csv");
+    devnet.run_json(r#"contract call arcade transfer {"to":"player1","amount":7} --sender player0 --devnet net"#);
+    devnet.run_json(&copy);
+    let query = "SELECT value FROM arcade_balances WHERE key = 'player1'";
+    assert_eq!(database.query(query), [["1000000000007"]]);
+    devnet.run_json(export);
+    let rows = read_csv(&devnet, "rows.csv");
+    assert!(
+        rows.iter()
+            .any(|row| row[1..3] == ["player1", "1000000000007"])
+    );
+}
+
+#[test]
+fn mirror_gets_the_changes_of_blocks_whose_rows_a_gateway_lacks() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 2");
+    devnet.wait_for_height("p0", 2);
+    let (first_state_height, mut paths) = (devnet.get_height("p0") + 8, Vec::new());
+    let command = format!(
+        "export follow --database sqlite:rows.db --until-height {first_state_height} --from-height 1"
+    );
+    let details = json!({ "first_state_height": first_state_height });
+    let error = json!({ "code": "state_unavailable", "message": "", "retryable": false, "details": details });
+    run_intercepted(&devnet, &command, |path| {
+        paths.push(path.to_owned());
+        // A request that waits for its block would hold up the others.
+        if path == format!("/v1/blocks/{}/changes", devnet.get_height("p0") + 1) {
+            return Reply::Unavailable("not_ready");
+        }
+        match (1..first_state_height).any(|height| path.contains(&format!("&height={height}&"))) {
+            true => Reply::Error(410, error.clone()),
+            false => Reply::Forward(devnet.get_url("p0")),
+        }
+    })
+    .expect_success();
+    let has_changes = |height| paths.contains(&format!("/v1/blocks/{height}/changes"));
+    assert!((1..=first_state_height).all(has_changes), "{paths:?}");
 }
 
 #[test]

@@ -17,6 +17,8 @@ pub enum Reply {
     Json(Value),
     /// A proxy's response without a body.
     Status(u16),
+    /// A node's response with this status and error.
+    Error(u16, Value),
     /// A node's 503 response with this error code.
     Unavailable(&'static str),
 }
@@ -67,6 +69,10 @@ pub fn intercept_requests(
                 Reply::Forward(url) => RUNTIME.block_on(forward_request(&url, parts, body)),
                 Reply::Json(value) => axum::Json(value).into_response(),
                 Reply::Status(status) => StatusCode::from_u16(status).unwrap().into_response(),
+                Reply::Error(status, error) => {
+                    let status = StatusCode::from_u16(status).unwrap();
+                    (status, axum::Json(json!({ "error": error }))).into_response()
+                }
                 Reply::Unavailable(code) => {
                     let error =
                         json!({ "code": code, "message": code, "retryable": true, "details": {} });

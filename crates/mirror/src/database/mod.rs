@@ -1,7 +1,9 @@
 //! The statements that a mirror runs, on either database.
 
+mod indexed_text;
 mod postgres;
 mod sqlite;
+mod tls;
 mod url;
 
 use std::collections::BTreeSet;
@@ -152,5 +154,6 @@ impl Database {
     /// Returns whether the connection has failed without an answer of the database.
     pub fn is_unreachable(error: &anyhow::Error) -> bool {
         (error.downcast_ref()).is_some_and(|error: &tokio_postgres::Error| error.code().is_none())
+            || error.is::<tokio::time::error::Elapsed>()
     }
 }

@@ -1,22 +1,19 @@
 //! PostgreSQL.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use futures::SinkExt;
-use rustls::crypto::aws_lc_rs::default_provider;
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, RootCertStore};
-use rustls_platform_verifier::BuilderVerifierExt;
 use tokio::task::JoinSet;
-use tokio_postgres::config::SslMode;
+use tokio::time::timeout;
 use tokio_postgres::types::Type;
-use tokio_postgres::{Client, SimpleQueryMessage};
+use tokio_postgres::{Client, Config, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
+use super::indexed_text::{LIMITS_QUERY, TextLimits};
+use super::tls::create_tls_config;
 use super::url::PostgresConfig;
 use super::{GuardFailed, Operation, SqlTable, Transaction, join_names};
 
@@ -36,6 +33,9 @@ const TRANSACTION_START: &str = "
     SET LOCAL tcp_keepalives_interval = 5;
     SET LOCAL tcp_keepalives_count = 3;
     SET LOCAL idle_in_transaction_session_timeout = '30s'";
+/// A waiting `ALTER TABLE` holds up every later reader. It must outlast the default `deadlock_timeout`,
+/// after which an autovacuum yields.
+const LOCK_TIMEOUT_SETTING: &str = "SET LOCAL lock_timeout = '1200ms'";
 /// Of two mirrors that start on an empty database, the second then finds the tables.
 const CREATION_LOCK: &str = "SELECT pg_advisory_xact_lock(hashtext('meterchain_cursor'))";
 /// The signature, no flags and no extension.
@@ -44,6 +44,8 @@ const COPY_TRAILER: &[u8] = b"\xff\xff";
 
 pub struct Connection {
     client: Client,
+    /// As of the connection's start. A value that is too long for a later index fails it.
+    text_limits: TextLimits,
     /// Dropping it closes the socket.
     _driver: JoinSet<Result<(), tokio_postgres::Error>>,
 }
@@ -51,11 +53,21 @@ pub struct Connection {
 impl Connection {
     pub async fn open(config: &PostgresConfig) -> anyhow::Result<Self> {
         let tls = MakeRustlsConnect::new(create_tls_config(config)?);
-        let (client, driver) = config
-            .connection
-            .connect(tls)
-            .await
-            .map_err(suggest_remedy)?;
+        let mut result = Err(anyhow::anyhow!("expected a host"));
+        // The library's timeout covers only the TCP handshake, so a hung server would hide the next.
+        for host in &config.hosts {
+            let limit = host.get_connect_timeout().copied().unwrap_or(Duration::MAX);
+            let attempt = timeout(limit, Self::open_host(host, tls.clone())).await;
+            result = attempt.context("the server does not answer").flatten();
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
+    }
+
+    async fn open_host(host: &Config, tls: MakeRustlsConnect) -> anyhow::Result<Self> {
+        let (client, driver) = host.connect(tls).await.map_err(suggest_remedy)?;
         let encoding = driver.parameter("server_encoding").unwrap_or_default();
         ensure!(
             matches!(encoding, "UTF8" | "SQL_ASCII"),
@@ -63,10 +75,13 @@ impl Connection {
         );
         let mut tasks = JoinSet::new();
         tasks.spawn(driver);
-        Ok(Self {
+        let mut connection = Self {
             client,
+            text_limits: TextLimits::default(),
             _driver: tasks,
-        })
+        };
+        connection.text_limits = TextLimits::parse(&connection.query_texts(LIMITS_QUERY).await?)?;
+        Ok(connection)
     }
 
     pub async fn query_texts(&self, query: &str) -> anyhow::Result<Vec<String>> {
@@ -88,6 +103,7 @@ impl Connection {
             Some(guard) => ensure!(client.execute_typed(&guard, &[]).await? == 1, GuardFailed),
             None => client.batch_execute(CREATION_LOCK).await?,
         }
+        client.batch_execute(LOCK_TIMEOUT_SETTING).await?;
         for operation in operations {
             match operation {
                 Operation::Execute(statement) => client.batch_execute(&statement).await?,
@@ -96,8 +112,11 @@ impl Connection {
                     let ids = Vec::from_iter(ids.iter().map(|id| &id[..]));
                     (client.execute_typed(&statement, &[(&ids, Type::BYTEA_ARRAY)])).await?;
                 }
-                Operation::Insert { table, tuples } => (self.copy_tuples(&table, tuples).await)
-                    .with_context(|| format!("cannot insert into {}", table.name))?,
+                Operation::Insert { table, mut tuples } => {
+                    self.text_limits.shorten_tuples(&table, &mut tuples)?;
+                    (self.copy_tuples(&table, tuples).await)
+                        .with_context(|| format!("cannot insert into {}", table.name))?;
+                }
             }
         }
         Ok(client.batch_execute("COMMIT").await?)
@@ -122,25 +141,6 @@ impl Connection {
     }
 }
 
-fn create_tls_config(config: &PostgresConfig) -> anyhow::Result<ClientConfig> {
-    let builder = ClientConfig::builder_with_provider(Arc::new(default_provider()))
-        .with_safe_default_protocol_versions()?;
-    let mut roots = RootCertStore::empty();
-    if config.connection.get_ssl_mode() != SslMode::Disable {
-        let Some(path) = &config.root_certificate_path else {
-            return Ok(builder.with_platform_verifier()?.with_no_client_auth());
-        };
-        let mut add_roots = || {
-            for certificate in CertificateDer::pem_file_iter(path)? {
-                roots.add(certificate?)?;
-            }
-            anyhow::Ok(())
-        };
-        add_roots().with_context(|| format!("cannot read sslrootcert {}", path.display()))?;
-    }
-    Ok(builder.with_root_certificates(roots).with_no_client_auth())
-}
-
 fn suggest_remedy(error: tokio_postgres::Error) -> anyhow::Error {
     let error = anyhow::Error::from(error);
     match format!("{error:#}") {
@@ -154,11 +154,12 @@ fn suggest_remedy(error: tokio_postgres::Error) -> anyhow::Error {
 
 /// True if the SQLSTATE names a state of the server that can pass.
 pub fn is_busy(error: &tokio_postgres::Error) -> bool {
-    const CODE_PREFIXES: [&str; 8] = [
+    const CODE_PREFIXES: [&str; 9] = [
         "08",    // Connection exceptions
         "25",    // A read-only standby, or the timeout of an idle transaction
         "40",    // Deadlocks
         "53",    // Insufficient resources
+        "54000", // A value that is too long for a user's index
         "55P03", // A lock's timeout
         "57",    // Shutdowns, starts and cancelled statements
         "58",    // I/O errors

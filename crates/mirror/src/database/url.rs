@@ -15,6 +15,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(15);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const KEEPALIVE_RETRY_COUNT: u32 = 3;
+/// Keepalives probe only an idle connection. This ends one whose data is not acknowledged.
+const USER_TIMEOUT: Duration = Duration::from_secs(30);
+/// Options of libpq that have no equivalent. A message may name these, because they are no part of a password.
+const UNSUPPORTED_OPTIONS: &str = "client_encoding gssencmode krbsrvname passfile replication require_auth requirepeer service sslcrl sslcrldir sslpassword sslsni target_session_attrs";
 const EXPECTED_FORM: &str = "--database: expected sqlite:FILE, or postgresql://USER@HOST:PORT/DATABASE?OPTIONS with known options and with special characters percent-encoded";
 
 /// Where a mirror's tables are. It is displayed without credentials.
@@ -27,6 +31,10 @@ pub(super) enum Location {
 
 pub struct PostgresConfig {
     pub connection: Config,
+    /// The same with one of its hosts each, in order.
+    pub hosts: Vec<Config>,
+    /// `sslcert` and `sslkey`.
+    pub client_identity_paths: Option<(PathBuf, PathBuf)>,
     /// The default is the system's certificates.
     pub root_certificate_path: Option<PathBuf>,
 }
@@ -58,6 +66,12 @@ fn parse_postgres_url(url: &str, default_password: Option<&str>) -> anyhow::Resu
     );
     // The library knows neither `sslrootcert` nor the modes that verify.
     let (mut ssl_mode, mut root_certificate_path, mut options) = (None, None, Vec::new());
+    let (mut certificate_path, mut key_path) = (None, None);
+    let decode_path = |path| {
+        anyhow::Ok(Some(PathBuf::from(
+            &*percent_decode_str(path).decode_utf8()?,
+        )))
+    };
     for option in query.split_terminator('&') {
         match option.split_once('=') {
             Some(("sslmode", "disable")) => ssl_mode = Some(SslMode::Disable),
@@ -65,10 +79,22 @@ fn parse_postgres_url(url: &str, default_password: Option<&str>) -> anyhow::Resu
                 ssl_mode = Some(SslMode::Require)
             }
             Some(("sslmode", "prefer" | "allow")) | Some(("sslrootcert", "system")) => {}
-            Some(("sslrootcert", path)) => {
-                root_certificate_path = Some((*percent_decode_str(path).decode_utf8()?).into());
+            Some(("sslrootcert", path)) => root_certificate_path = decode_path(path)?,
+            Some(("sslcert", path)) => certificate_path = decode_path(path)?,
+            Some(("sslkey", path)) => key_path = decode_path(path)?,
+            Some(("gssencmode", "disable" | "prefer")) => {}
+            Some(("client_encoding", "UTF8" | "utf8" | "UTF-8" | "utf-8" | "auto")) => {}
+            Some(("keepalives_count", count)) => {
+                options.push(format!("keepalives_retries={count}"))
             }
-            _ => options.push(option),
+            Some(("target_session_attrs", "any")) => {}
+            Some(("target_session_attrs", "primary" | "read-write")) => {
+                options.push("target_session_attrs=read-write".into())
+            }
+            Some((name, _)) if UNSUPPORTED_OPTIONS.split(' ').any(|other| other == name) => {
+                bail!("--database: the mirror does not support this value of the option {name}")
+            }
+            _ => options.push(option.to_owned()),
         }
     }
     let connection = format!("{base}?{}", options.join("&")).parse::<Config>();
@@ -76,28 +102,86 @@ fn parse_postgres_url(url: &str, default_password: Option<&str>) -> anyhow::Resu
     ensure!(!connection.get_hosts().is_empty(), EXPECTED_FORM);
     let is_local = connection.get_hosts().iter().all(is_local_host)
         && connection.get_hostaddrs().iter().all(IpAddr::is_loopback);
-    connection.ssl_mode(
-        ssl_mode.unwrap_or(match is_local && root_certificate_path.is_none() {
-            true => SslMode::Disable,
-            false => SslMode::Require,
-        }),
+    ensure!(
+        certificate_path.is_some() == key_path.is_some(),
+        "--database: expected both sslcert and sslkey"
     );
-    if let Some(password) = default_password.filter(|_| connection.get_password().is_none()) {
-        connection.password(password);
-    }
-    if connection.get_application_name().is_none() {
-        connection.application_name("meterchain");
-    }
-    if connection.get_connect_timeout().is_none() {
-        connection.connect_timeout(CONNECT_TIMEOUT);
-    }
-    (connection.keepalives_idle(KEEPALIVE_IDLE))
-        .keepalives_interval(KEEPALIVE_INTERVAL)
-        .keepalives_retries(KEEPALIVE_RETRY_COUNT);
+    let needs_tls = !is_local || root_certificate_path.is_some() || key_path.is_some();
+    let default_mode = if needs_tls {
+        SslMode::Require
+    } else {
+        SslMode::Disable
+    };
+    let set_defaults = |config: &mut Config| {
+        config.ssl_mode(ssl_mode.unwrap_or(default_mode));
+        set_default_options(config, default_password, &options);
+    };
+    let mut hosts = split_hosts(base, &options, &connection)?;
+    hosts
+        .iter_mut()
+        .chain([&mut connection])
+        .for_each(set_defaults);
     Ok(PostgresConfig {
         connection,
+        hosts,
+        client_identity_paths: certificate_path.zip(key_path),
         root_certificate_path,
     })
+}
+
+fn set_default_options(config: &mut Config, default_password: Option<&str>, options: &[String]) {
+    if let Some(password) = default_password.filter(|_| config.get_password().is_none()) {
+        config.password(password);
+    }
+    if config.get_application_name().is_none() {
+        config.application_name("meterchain");
+    }
+    if config.get_connect_timeout().is_none() {
+        config.connect_timeout(CONNECT_TIMEOUT);
+    }
+    if !options
+        .iter()
+        .any(|option| option.starts_with("keepalives"))
+    {
+        (config.keepalives_idle(KEEPALIVE_IDLE))
+            .keepalives_interval(KEEPALIVE_INTERVAL)
+            .keepalives_retries(KEEPALIVE_RETRY_COUNT);
+    }
+    if config.get_tcp_user_timeout().is_none() {
+        config.tcp_user_timeout(USER_TIMEOUT);
+    }
+}
+
+/// Returns a configuration for each host of `connection`, which has the URL `base` with `options`.
+fn split_hosts(base: &str, options: &[String], connection: &Config) -> anyhow::Result<Vec<Config>> {
+    let (_, rest) = base.split_once("//").context(EXPECTED_FORM)?;
+    let (credentials, location) = rest.split_at(rest.find('@').map_or(0, |index| index + 1));
+    let path = location.find('/').map_or("", |index| &location[index..]);
+    let is_shared =
+        |option: &&str| !matches!(option.split('=').next(), Some("host" | "hostaddr" | "port"));
+    let query = Vec::from_iter(options.iter().map(String::as_str).filter(is_shared)).join("&");
+    let shared = format!("postgresql://{credentials}{path}?{query}").parse::<Config>();
+    let shared = shared.ok().context(EXPECTED_FORM)?;
+    let (ports, addresses) = (connection.get_ports(), connection.get_hostaddrs());
+    let configs = connection
+        .get_hosts()
+        .iter()
+        .enumerate()
+        .map(|(index, host)| {
+            let mut config = shared.clone();
+            match host {
+                Host::Tcp(name) => config.host(name),
+                Host::Unix(path) => config.host_path(path),
+            };
+            if let Some(port) = ports.get(index).or(ports.first()) {
+                config.port(*port);
+            }
+            if let Some(address) = addresses.get(index) {
+                config.hostaddr(*address);
+            }
+            config
+        });
+    Ok(configs.collect())
 }
 
 fn is_local_host(host: &Host) -> bool {
@@ -154,6 +238,33 @@ mod tests {
             let config = parse_postgres_url(&format!("postgresql://ann@{rest}"), None).unwrap();
             assert_eq!(config.connection.get_ssl_mode(), expected, "{rest}");
         }
+    }
+
+    #[test]
+    fn each_host_has_the_options_of_libpq_and_a_timeout_for_unacknowledged_data() {
+        let options = "target_session_attrs=primary&keepalives_count=7&gssencmode=disable&client_encoding=UTF8";
+        for (option, expected_seconds) in [("", 30), ("&tcp_user_timeout=5000", 5)] {
+            let url = format!("postgresql://ann:a%2Fb@db1:1,[::1]/game?{options}{option}");
+            let hosts = parse_postgres_url(&url, None).unwrap().hosts;
+            assert_eq!(
+                Vec::from_iter(hosts.iter().map(Config::get_ports)),
+                [[1], [5432]]
+            );
+            for (config, name) in hosts.iter().zip(["db1", "::1"]) {
+                assert_eq!(config.get_hosts(), [Host::Tcp(name.into())]);
+                assert_eq!(
+                    (config.get_password(), config.get_dbname()),
+                    (Some(&b"a/b"[..]), Some("game"))
+                );
+                assert_eq!(config.get_keepalives_retries(), Some(7));
+                assert_eq!(
+                    config.get_tcp_user_timeout(),
+                    Some(&Duration::from_secs(expected_seconds))
+                );
+            }
+        }
+        let error = DatabaseUrl::parse("postgresql://db/game?passfile=x", None).err();
+        assert!(error.unwrap().to_string().contains("passfile"));
     }
 
     #[test]

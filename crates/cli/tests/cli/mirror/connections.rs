@@ -53,3 +53,15 @@ fn mirror_checks_the_server_the_password_and_the_database() {
     (in_schema.spawn_mirror(&other_chain, "").wait_for_exit())
         .expect_failure("but the nodes run chain");
 }
+
+#[test]
+fn mirror_leaves_a_host_that_accepts_a_connection_and_does_not_answer() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let server = PostgresServer::start();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let hosts = format!("{},{}", listener.local_addr().unwrap(), server.address);
+    let options = "target_session_attrs=read-write&connect_timeout=5";
+    let url = format!("postgresql://mirror@{hosts}/postgres?{options}");
+    let _mirror = TestDatabase(url).spawn_mirror(&devnet, "");
+    TestDatabase::list_both(&server, &devnet)[0].wait_for_height(0);
+}

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::atomic::{AtomicU16, Ordering};
 
+use rcgen::{BasicConstraints, CertificateParams, IsCa, KeyPair};
 use rustix::process::{Pid, Signal, geteuid, kill_process};
 use tempfile::TempDir;
 
@@ -46,6 +47,10 @@ fn select_address() -> SocketAddrV4 {
 impl PostgresServer {
     /// Starts a server whose user `mirror` needs [`PASSWORD`], and which offers TLS.
     pub fn start() -> Self {
+        Self::start_with_settings("")
+    }
+
+    pub fn start_with_settings(settings: &str) -> Self {
         let prefix = match select_user_id() {
             Some(_) => PathBuf::from("/opt/meterchain-test-postgresql"),
             None => Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.tools/postgresql"),
@@ -73,10 +78,13 @@ impl PostgresServer {
             .unwrap();
         assert!(output.status.success(), "{output:?}");
         let (host, port) = (server.address.ip().to_string(), server.address.port());
-        let identity = rcgen::generate_simple_self_signed([host.clone()]).unwrap();
-        server.write_private_file("data/server.crt", &identity.cert.pem());
-        server.write_private_file("data/server.key", &identity.signing_key.serialize_pem());
-        let settings = format!("{SETTINGS}listen_addresses = '{host}'\nport = {port}");
+        // As from `openssl req -x509`, which PostgreSQL's manual uses: an authority without a host name.
+        let (key, mut parameters) = (KeyPair::generate().unwrap(), CertificateParams::default());
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let certificate = parameters.self_signed(&key).unwrap();
+        server.write_private_file("data/server.crt", &certificate.pem());
+        server.write_private_file("data/server.key", &key.serialize_pem());
+        let settings = format!("{SETTINGS}{settings}\nlisten_addresses = '{host}'\nport = {port}");
         server.write_private_file("data/postgresql.conf", &settings);
         server.resume();
         server

@@ -1,11 +1,12 @@
 //! Unusual names and values, and upgrades.
 
 use meterchain_abi::Abi;
+use meterchain_types::Hash;
 use serde_json::{Value, json};
 
 use super::postgres_server::PostgresServer;
 use super::test_database::{TestDatabase, convert_to_cell};
-use crate::support::TestDevnet;
+use crate::support::{TestDevnet, wait_until};
 
 /// Each action passes two byte lists to a host function. `SECTIONS` stands for the ABI.
 const STORE_MODULE: &str = r#"(module
@@ -253,4 +254,72 @@ fn tables_keep_values_exact_and_follow_upgrades() {
         "SELECT value, name FROM _pg_scores_2, meterchain_tables WHERE abi_name = 'scores'",
         &|_| json!([["9", "_pg_scores_2"]]),
     );
+}
+
+#[test]
+fn indexed_text_a_long_query_and_a_column_named_true_stop_neither_the_mirror_nor_its_readers() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.run_json("epoch schedule --set deployment_delay_slots=1 --devnet net");
+    let server = PostgresServer::start();
+    let databases = TestDatabase::list_both(&server, &devnet);
+    let _mirrors = (databases.each_ref()).map(|database| database.spawn_mirror(&devnet, ""));
+    let wait_for_mirrors = || {
+        let height = devnet.get_height("p0");
+        (databases.each_ref()).map(|database| database.wait_for_height(height))
+    };
+    let mut fields = vec![("True", json!("bool")), ("name", json!("string"))];
+    let table = create_table("guilds", "u8", &list_fields(&fields));
+    let abi = deploy_store(&devnet, &[table], json!([]), "");
+    wait_for_mirrors();
+    let [postgres, sqlite] = &databases;
+    postgres.query("CREATE INDEX ON _pg_guilds (name)");
+    let name = String::from_iter((0..60u8).map(|seed| format!("é{}", Hash::of_bytes(&[seed]))));
+    let row = abi.encode_row("guilds", &json!(1), &json!({ "True": false, "name": name }));
+    run_actions(&devnet, &[("set", row.unwrap())]);
+    wait_for_mirrors();
+    let query =
+        "SELECT starts_with(_exact::json->>'name', name), _exact::json->>'name' FROM _pg_guilds";
+    assert_eq!(json!(postgres.query(query)), json!([["1", name]]));
+
+    let url = postgres.0.clone();
+    std::thread::spawn(move || {
+        TestDatabase(url).try_query("SELECT pg_sleep(600) FROM _pg_guilds AS report")
+    });
+    let list_queries = |condition: &str| {
+        let filter = format!("{condition} AND pid <> pg_backend_pid()");
+        postgres.query(&format!("SELECT pid FROM pg_stat_activity WHERE {filter}"))
+    };
+    wait_until("the report runs", || {
+        !list_queries("wait_event = 'PgSleep'").is_empty()
+    });
+    fields.push(("level", json!("u8")));
+    let table = create_table("guilds", "u8", &list_fields(&fields));
+    let defaults = json!([{ "table": "guilds", "field": "level", "value_hex": "07" }]);
+    deploy_store(&devnet, &[table], defaults, "--allow event:said");
+    wait_until("the mirror waits for its lock", || {
+        !list_queries("wait_event_type = 'Lock'").is_empty()
+    });
+    let reader = TestDatabase(format!("{}?options=-cstatement_timeout%3D60s", postgres.0));
+    assert_eq!(reader.query("SELECT count(*) FROM _pg_guilds"), [["1"]]);
+    postgres
+        .query("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'PgSleep'");
+    wait_for_mirrors();
+    for database in [postgres, sqlite] {
+        assert_eq!(database.query("SELECT level FROM _pg_guilds"), [["7"]]);
+    }
+}
+
+#[test]
+fn mirror_creates_more_tables_than_one_transaction_can_lock() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.run_json("epoch schedule --set deployment_delay_slots=1 --devnet net");
+    let server = PostgresServer::start_with_settings("max_connections = 10");
+    let fields = list_fields(&[("name", json!("string"))]);
+    let tables = (0..600).map(|index| create_table(&format!("t{index}"), "u8", &fields));
+    deploy_store(&devnet, &Vec::from_iter(tables), json!([]), "");
+    let [postgres, _] = TestDatabase::list_both(&server, &devnet);
+    let _mirror = postgres.spawn_mirror(&devnet, "");
+    postgres.wait_for_height(devnet.get_height("p0"));
+    let query = "SELECT count(*) FROM meterchain_tables WHERE contract = 'pg' AND kind = 'rows' AND is_complete";
+    assert_eq!(postgres.query(query), [["600"]]);
 }

@@ -55,7 +55,7 @@ impl TestDatabase {
         self.try_query(query).unwrap()
     }
 
-    fn try_query(&self, query: &str) -> anyhow::Result<Vec<Vec<Value>>> {
+    pub fn try_query(&self, query: &str) -> anyhow::Result<Vec<Vec<Value>>> {
         match self.0.strip_prefix("sqlite:") {
             Some(path) => query_sqlite(path, query),
             None => RUNTIME.block_on(query_postgres(&self.0, query)),

@@ -10,7 +10,7 @@ const RESERVED_TYPES: &str = "Call Event False Literal Never None Table True Typ
 /// The keywords, and the names that the generated annotations and methods use.
 const RESERVED_MEMBERS: &str = "and as assert async await break class continue def del elif else
     except finally for from global if import in is lambda nonlocal not or pass raise return try
-    while with yield abi bool bytes int list self str tuple";
+    while with yield abi bool bytes int list mro self str tuple";
 const IMPORTS: &str = "# ruff: noqa
 from dataclasses import dataclass
 from typing import Literal, Never, TypeAlias
