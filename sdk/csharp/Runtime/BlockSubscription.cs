@@ -26,6 +26,10 @@ namespace Meterchain
     internal sealed class BlockSubscription : Subscription
     {
         private const double SlotDurationMs = 500;
+        private const int MaxHeaderCount = 1_000;
+
+        /// <summary>For the blocks that become final between two requests.</summary>
+        private const int HeaderMargin = 20;
 
         private static readonly Regex CursorPattern = new(@"^(([0-9]{1,18})-[0-9]+-[0-9a-f]{64})@([0-9]{1,10})\z");
 
@@ -86,20 +90,30 @@ namespace Meterchain
         {
             (Stopwatch clock, long incarnation, long seenHeight) = (Stopwatch.StartNew(), Transport.Incarnation, Transport.MinHeight);
             using var request = CancellationTokenSource.CreateLinkedTokenSource(cancellation, ClosingToken);
-            Response head;
             try
             {
-                head = await Transport.RequestAsync("/v1/chain", null, request.Token, hasTimeout: false);
+                Response head = await Transport.RequestAsync("/v1/chain", null, request.Token, hasTimeout: false);
+                double elapsedSlots = clock.Elapsed.TotalMilliseconds / SlotDurationMs;
+                // A transaction runs at most one slot after its block's time, and a slot has at most one block.
+                long slotCount = elapsedSlots < 0.5 ? 0 : (long)elapsedSlots + 2;
+                _nextHeight = Math.Max(head.Height - slotCount, head.Incarnation == incarnation ? seenHeight : 0) + 1;
+                _firstSlot = head.Slot - slotCount + 1;
+                if (_nextHeight > head.Height) return;
+                // Slots without a block make that height too low, and nodes may lack it.
+                string path = $"/v1/blocks?limit={Math.Min(slotCount + HeaderMargin, MaxHeaderCount)}";
+                Json page = (await Transport.RequestAsync(path, null, request.Token, hasTimeout: false)).Body;
+                foreach (Json block in page["blocks"].Items)
+                {
+                    (long height, long slot) = (block["height"].GetInt64(), block["slot"].GetInt64());
+                    if (slot < _firstSlot) _nextHeight = Math.Max(_nextHeight.Value, height + 1);
+                    // The blocks that this node lacks were then final at the start.
+                    else if (height == page["first_height"].GetInt64() && slot <= _firstSlot + 1) _nextHeight = Math.Max(_nextHeight.Value, height);
+                }
             }
             catch (OperationCanceledException) when (ClosingToken.IsCancellationRequested)
             {
-                return;
+                // The feed has ended.
             }
-            double elapsedSlots = clock.Elapsed.TotalMilliseconds / SlotDurationMs;
-            // A transaction runs at most one slot after its block's time, and a slot has at most one block.
-            long slotCount = elapsedSlots < 0.5 ? 0 : (long)elapsedSlots + 2;
-            _nextHeight = Math.Max(head.Height - slotCount, head.Incarnation == incarnation ? seenHeight : 0) + 1;
-            _firstSlot = head.Slot - slotCount + 1;
         }
     }
 }

@@ -17,6 +17,9 @@ K = TypeVar("K")
 V = TypeVar("V")
 _CURSOR_PATTERN = re.compile(r"((\d+)-\d+-[0-9a-f]{64})@(\d+)")
 _SLOT_DURATION = 0.5
+_MAX_HEADER_COUNT = 1_000
+# For the blocks that become final between two requests.
+_HEADER_MARGIN = 20
 
 
 @dataclass(frozen=True)
@@ -63,7 +66,19 @@ async def _find_start(transport: Transport) -> tuple[int, int]:
     # A transaction runs at most one slot after its block's time, and a slot has at most one block.
     slot_count = 0 if elapsed_slots < 0.5 else int(elapsed_slots) + 2
     min_height = seen_height if head.incarnation == incarnation else 0
-    return max(head.height - slot_count, min_height) + 1, head.slot - slot_count + 1
+    from_height = max(head.height - slot_count, min_height) + 1
+    from_slot = head.slot - slot_count + 1
+    if from_height <= head.height:
+        # Slots without a block make that height too low, and nodes may lack it.
+        path = f"/v1/blocks?limit={min(slot_count + _HEADER_MARGIN, _MAX_HEADER_COUNT)}"
+        page = (await transport.request(path, has_timeout=False)).body
+        for block in page["blocks"]:
+            if block["slot"] < from_slot:
+                from_height = max(from_height, block["height"] + 1)
+            elif block["height"] == page["first_height"] and block["slot"] <= from_slot + 1:
+                # The blocks that this node lacks were final at the start.
+                from_height = max(from_height, block["height"])
+    return from_height, from_slot
 
 
 async def follow_blocks(

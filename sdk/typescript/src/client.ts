@@ -71,6 +71,7 @@ import { type CallScope, createScope, includesEntry, listScopeEntries } from "./
 import {
   createBranchError,
   findStart,
+  type HeaderPage,
   isStaleRangeError,
   type ReceiptFilter,
   streamBlocks,
@@ -617,7 +618,16 @@ export class Client {
     let fromSlot = 0;
     if (fromHeight === undefined) {
       const getStatus = () => this.#retryRequest(() => this.#getReadyStatus(signal), signal);
-      ({ fromHeight, fromSlot } = await findStart(this.#transport, getStatus));
+      const listHeaders = (limit: number) =>
+        this.#retryRequest(
+          () =>
+            this.#transport.requestAnyNode<HeaderPage>(
+              { path: "v1/blocks", query: { limit }, signal },
+              CURRENT,
+            ),
+          signal,
+        );
+      ({ fromHeight, fromSlot } = await findStart(this.#transport, getStatus, listHeaders));
       origin = { incarnation: this.#transport.getIncarnation() };
     }
     for await (const block of streamBlocks<B>(

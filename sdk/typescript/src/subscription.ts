@@ -17,6 +17,9 @@ const MAX_BLOCK_WAIT_MS = 5_000;
 /** A browser opens six HTTP/1.1 connections to a host, for all tabs. A stream frees its own this long after its first block. */
 const MAX_PAGE_STREAM_MS = 2_000;
 const SLOT_DURATION_MS = 500;
+const MAX_HEADER_COUNT = 1_000;
+/** For the blocks that become final between two requests. */
+const HEADER_MARGIN = 20;
 
 export interface SubscriptionOptions {
   /** The first block. The default is the next one to become final once the iteration has started. */
@@ -42,6 +45,11 @@ export interface ReceiptFilter {
   topic?: TopicValue;
 }
 
+export interface HeaderPage {
+  first_height: number;
+  blocks: Pick<BlockSummary, "height" | "slot">[];
+}
+
 /** Where a subscription starts, if the client has seen the chain up to there. */
 export interface StreamOrigin {
   incarnation: number;
@@ -55,6 +63,7 @@ export interface StreamOrigin {
 export async function findStart(
   transport: Transport,
   getStatus: () => Promise<{ final_height: number; final_slot: number }>,
+  listLatestHeaders: (limit: number) => Promise<HeaderPage>,
 ): Promise<{ fromHeight: number; fromSlot: number }> {
   const [startTime, incarnation] = [performance.now(), transport.getIncarnation()];
   const seenHeight = transport.getMinimumHeight();
@@ -63,10 +72,21 @@ export async function findStart(
   // A transaction runs at most one slot after its block's time, and a slot has at most one block.
   const slotCount = elapsedSlots < 0.5 ? 0 : Math.floor(elapsedSlots) + 2;
   const minHeight = transport.getIncarnation() === incarnation ? seenHeight : 0;
-  return {
-    fromHeight: Math.max(final_height - slotCount, minHeight) + 1,
-    fromSlot: final_slot - slotCount + 1,
-  };
+  const [fromHeight, fromSlot] = [
+    Math.max(final_height - slotCount, minHeight) + 1,
+    final_slot - slotCount + 1,
+  ];
+  if (fromHeight > final_height) return { fromHeight, fromSlot };
+  // Slots without a block make that height too low, and nodes may lack it.
+  const { first_height, blocks } = await listLatestHeaders(
+    Math.min(slotCount + HEADER_MARGIN, MAX_HEADER_COUNT),
+  );
+  const heights = blocks.flatMap(({ height, slot }) => {
+    if (slot < fromSlot) return [height + 1];
+    // The blocks that this node lacks were then final at the start.
+    return height === first_height && slot <= fromSlot + 1 ? [height] : [];
+  });
+  return { fromHeight: Math.max(fromHeight, ...heights), fromSlot };
 }
 
 /**

@@ -110,6 +110,8 @@ export class ScriptedNode {
       );
     if (pathname === `/v1/blocks/${height}` && searchParams.get("receipts") === "none")
       return { height, epoch: this.epoch };
+    if (pathname === "/v1/blocks")
+      return { first_height: this.firstHeight, blocks: [{ height, slot: height }] };
     if (pathname.startsWith("/v1/blocks/")) return { height: ++this.height, transactions: [] };
     if (pathname.endsWith("/abi"))
       return versions.findLast((version) => version.activation_slot <= height)?.abi ?? {};

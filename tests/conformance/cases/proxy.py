@@ -55,6 +55,7 @@ class Proxy:
         self.copies: list[bytes] = []
         self.copy_times: list[float] = []
         self.subscription_count = 0
+        self.accepted_subscription_count = 0
         self.unsubscription_count = 0
         # How many feed messages pass on a connection. It then ends, and the next one is lost.
         self.feed_message_limit: int | None = None
@@ -165,6 +166,7 @@ class Proxy:
         self, request: web.BaseRequest, answer: aiohttp.ClientResponse, headers: dict[str, str]
     ) -> web.StreamResponse:
         self.subscription_count += 1
+        self.accepted_subscription_count += 1
         stream, block_count = web.StreamResponse(headers=headers), 0
         await stream.prepare(request)
         while event := await answer.content.readuntil(b"\n\n"):
@@ -206,6 +208,7 @@ class Proxy:
             async for frame in node:
                 await self._check_state()
                 message = frame.json()
+                self.accepted_subscription_count += message["type"] == "subscribed"
                 if message["type"] in ("block", "rows"):
                     if feed_message_count == self.feed_message_limit:
                         return

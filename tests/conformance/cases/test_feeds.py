@@ -95,7 +95,7 @@ async def test_client_has_more_feeds_than_one_socket(case: Case) -> None:
     for index in range(66):
         await client.run("subscribe_events", board=case.board, from_height=from_height)
         readers.append(asyncio.create_task(client.run("read_feed")))
-        await wait_until(lambda: proxy.subscription_count > index)  # noqa: B023
+        await wait_until(lambda: proxy.accepted_subscription_count > index)  # noqa: B023
     receipts = await set_scores(case, (1, 1))
     assert list_events(await asyncio.gather(*readers)) == 66 * list_expected_events(receipts)
 
@@ -187,14 +187,14 @@ async def own_devnet(case: Case, tmp_path: Path) -> AsyncIterator[Path]:
         await run_meterchain("devnet", "down", "--dir", directory)
 
 
-async def recover_chain(case: Case, proxy: Proxy, backup_height: int) -> None:
-    """Resumes the devnet of `own_devnet` from its file `backup`."""
+async def recover_chain(case: Case, proxy: Proxy, backup_height: int, kind: str = "blocks") -> None:
+    """Resumes the devnet of `own_devnet` from its file `backup`, which has blocks or a snapshot."""
     directory = case.chain.directory
     proxy.go_down()
     await run_meterchain("devnet", "down", "--dir", directory)
     shutil.rmtree(directory / "nodes/p0/data")
     config = f"--config={directory}/nodes/p0/config.toml"
-    await run_meterchain("blocks", "import", config, directory / "backup")
+    await run_meterchain(kind, "import", config, directory / "backup")
     await run_meterchain("chain", "resume", config, "--height", backup_height)
     await run_meterchain("devnet", "up", "--dir", directory, "--detach")
     case.chain = Chain(directory, case.session)
@@ -204,6 +204,26 @@ async def recover_chain(case: Case, proxy: Proxy, backup_height: int) -> None:
 async def save_backup(chain: Chain) -> int:
     arguments = ("--output", chain.directory / "backup", "--json")
     return int(json.loads(await chain.run_command("blocks", "export", *arguments))["to_height"])
+
+
+async def test_feed_that_begins_in_a_halt_needs_no_earlier_block(
+    case: Case, own_devnet: Path
+) -> None:
+    proxy = await case.start_proxy("p0")
+    client = await case.start_client(proxy)
+    await case.chain.send_call(case.other_player, case.create_transfer())
+    arguments = ("--output", own_devnet / "backup", "--json")
+    snapshot = json.loads(await case.chain.run_command("snapshot", "export", *arguments))
+    await run_meterchain("devnet", "down", "--dir", own_devnet)
+    # A feed can have the blocks of the 2 s before its start.
+    await asyncio.sleep(3)
+    await client.run("subscribe_blocks", sender=case.player)
+    block = asyncio.create_task(client.run("read_feed"))
+    await wait_until(lambda: proxy.request_count > 3)
+    await recover_chain(case, proxy, snapshot["height"], "snapshot")
+    await wait_until(lambda: proxy.subscription_count > 0)
+    receipt = await case.chain.send_call(case.player, case.create_transfer())
+    assert (await block)["items"] == [receipt["id"]]
 
 
 async def test_node_that_has_not_searched_proves_nothing_after_a_recovery(

@@ -9,6 +9,6 @@ the player kept calling.
 whose probe timed out before it advanced. Each makes the next probe wait four times as long, until that feed advances.
 
 **Test.** In `scripted-sockets.test.ts`, "a message that takes longer than a probe's timeout…", and the conformance case
-`test_feed_outlasts_a_slow_link`. Both failed without the fix.
+`test_feed_outlasts_a_slow_link` for Python. Both failed without the fix.
 
 **Cost.** The TypeScript client still downloads a part of such a message a few times.
