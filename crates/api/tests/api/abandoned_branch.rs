@@ -172,6 +172,25 @@ fn snapshot_of_another_branch_ends_feeds_and_empties_the_caches() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_snapshot_of_a_branch_with_the_same_seeds_hides_the_earlier_blocks() {
+    run_test(async |mut server| {
+        let mut live_chain = server.chain.clone();
+        server.finalize_empty_blocks(40);
+        live_chain.next_slot = server.chain.next_slot;
+        let blocks = append_rolls(&mut live_chain, 42);
+        server.chain = live_chain;
+        server.install_snapshot(&blocks);
+        let response = server.build_get("/v1/blocks/40").send().await.unwrap();
+        assert_eq!(
+            response.status(),
+            410,
+            "known issue: a replaced block is served"
+        );
+    });
+}
+
+#[test]
 fn history_cursor_keeps_the_height_and_the_branch_of_the_first_page() {
     run_test(async |mut server| {
         server.finalize_block(&[server.chain.sign_roll("player0")]);
