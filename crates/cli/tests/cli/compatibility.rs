@@ -131,14 +131,16 @@ fn check_changed_certificates_are_refused(workspace: &Workspace) {
 fn archived_backups_import() {
     for format_version in FORMAT_VERSIONS {
         let workspace = extract_archive(format_version);
+        // A writer refuses the snapshot, which is ahead of its archive.
         let sources = [
-            ("snapshot", "chain.snapshot"),
-            ("blocks", "chain.blocks"),
-            ("blocks", "--from-archive"),
+            ("snapshot", "chain.snapshot", true),
+            ("blocks", "chain.blocks", false),
+            ("blocks", "--from-archive", false),
+            ("blocks", "--from-archive", true),
         ];
         // Format 1 has no archive.
-        let source_count = if format_version == 1 { 2 } else { 3 };
-        for (index, (kind, source)) in sources[..source_count].iter().enumerate() {
+        let source_count = if format_version == 1 { 2 } else { 4 };
+        for (index, (kind, source, read_only)) in sources[..source_count].iter().enumerate() {
             let config = workspace.read_file("net/nodes/p0/config.toml");
             let directory_line = config
                 .lines()
@@ -146,19 +148,18 @@ fn archived_backups_import() {
                 .unwrap();
             workspace.write_file(
                 "net/nodes/p0/import.toml",
-                // A writer refuses both snapshots, which are ahead of its archive's packs.
                 config
                     .replace(directory_line, &format!("data_directory = '{index}'"))
-                    .replace(
-                        "[archive]",
-                        &format!("[archive]\nread_only = {}", *source != "chain.blocks"),
-                    ),
+                    .replace("[archive]", &format!("[archive]\nread_only = {read_only}")),
             );
-            workspace
-                .run_command(&format!(
-                    "{kind} import --config net/nodes/p0/import.toml {source}"
-                ))
-                .expect_success();
+            let output = workspace.run_command(&format!(
+                "{kind} import --config net/nodes/p0/import.toml {source}"
+            ));
+            match (format_version, *source, read_only) {
+                // Only this archive has a snapshot above its last pack.
+                (2, "--from-archive", false) => output.expect_failure("a snapshot at height 257"),
+                _ => output.expect_success(),
+            };
         }
     }
 }

@@ -11,3 +11,6 @@ covers a `detached` that is older or newer than `packs`.
 
 **Test.** `a_copy_with_an_outdated_list_of_packs_keeps_every_pack`.
 It failed without the fix, and the tester's script no longer shows the bug.
+
+A first version also listed the pack that an interrupted merge leaves. It overlapped a detached range, so the two never joined. Recovery now deletes a pack whose first block is
+listed; `a_pack_that_an_interrupted_merge_has_left_does_not_keep_ranges_apart` failed without that.

@@ -29,8 +29,10 @@ impl Catalog {
                     pack => pack?,
                 };
             let (heights, byte_count) = (pack.header.heights.clone(), pack.file.get_length()?);
-            // A detached range has its incomplete last pack under another name.
-            if heights.end != height + config.pack_block_count && heights.end < first_height {
+            // A detached range has its incomplete last pack under another name, also while it is merged.
+            if (heights.end != height + config.pack_block_count && heights.end < first_height)
+                || self.find_packs(heights.start).is_some()
+            {
                 continue;
             }
             match (ranges.last_mut()).filter(|packs| packs.heights.end == heights.start) {

@@ -1,4 +1,6 @@
-use meterchain_storage::{FileSystem, HistoryConfig, HistoryFilter};
+use meterchain_storage::{
+    BlockInserter, FileSystem, HistoryConfig, HistoryFilter, MemoryFileSystem,
+};
 use meterchain_types::*;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -57,6 +59,35 @@ fn a_copy_with_an_outdated_list_of_packs_keeps_every_pack() {
                 Vec::from_iter(missing_height.map(|height| height..height + PACK_BLOCK_COUNT));
             assert_eq!(store.list_missing_heights(), expected);
             compare_with_chain(&store, &chain).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_pack_that_an_interrupted_merge_has_left_does_not_keep_ranges_apart() {
+    let chain = create_chain(11);
+    for operation_count in 0.. {
+        let file_system = MemoryFileSystem::default();
+        let store = open_store(&file_system, &create_config()).unwrap();
+        install_snapshot(&store, &chain).unwrap();
+        let mut inserter = BlockInserter::new(&store);
+        for block in &chain[..10] {
+            inserter.insert_block(block, None).unwrap();
+        }
+        drop(inserter);
+        file_system.fail_after(Some(operation_count));
+        let result = store.join_earlier_blocks(None);
+        file_system.fail_after(None);
+        let store = open_store(&file_system, &create_config()).unwrap();
+        store.join_earlier_blocks(None).unwrap();
+        assert_eq!(
+            store.get_first_height(),
+            Ok(Some(0)),
+            "operation_count={operation_count}"
+        );
+        compare_with_chain(&store, &chain).unwrap();
+        if result.is_ok() {
+            break;
         }
     }
 }
