@@ -8,7 +8,7 @@ use meterchain_types::{
 use meterchain_vm::validate_module;
 
 use crate::ChainState;
-use crate::execution::{ResourceCounter, is_interruptible};
+use crate::execution::{ResourceCounter, check_policy, is_interruptible};
 
 /// The maximum number of full and session keys of one account.
 pub const MAX_ACCOUNT_KEYS: usize = 32;
@@ -326,6 +326,7 @@ impl ChainState {
     ) -> Option<u64> {
         let rules = self.epoch.get_rules().ok()?;
         check_max_cpu(transaction, rules, &self.epoch.parameters).ok()?;
+        check_policy(rules, &self.epoch.parameters, transaction, sender).ok()?;
         check_recovery_key(rules, transaction, sender).ok()?;
         check_incarnation(transaction, self.header.incarnation).ok()?;
         find_last_authorized_slot(transaction, sender)

@@ -1,5 +1,5 @@
-//! Finds the entries that a final block has made invalid, by a change of keys, a ban, a new epoch
-//! or the end of a session. No block can include them, so nobody would pay for their space.
+//! Finds the entries that a final block has made invalid, by a change of keys, a ban, a debt, a new
+//! epoch or the end of a session. No block can include them, so nobody would pay for their space.
 
 use ahash::{HashMap, HashSet};
 use meterchain_chain::ChainState;
@@ -10,7 +10,7 @@ use crate::entries::Entries;
 /// An entry's transaction and its spare copy.
 type Copies = (SignedTransaction, Option<SignedTransaction>);
 
-/// Returns the accounts whose keys or ban `block` has changed.
+/// Returns the accounts whose keys or ban `block` has changed, or whose debt it has raised or partly repaid.
 pub(crate) fn list_changed_accounts(block: &Block) -> HashSet<Name> {
     let entries = block.entries.iter().filter(|entry| {
         entry.transaction.contract == Name::SYSTEM && entry.receipt.outcome() == Outcome::Executed
@@ -27,7 +27,13 @@ pub(crate) fn list_changed_accounts(block: &Block) -> HashSet<Name> {
             _ => None,
         }
     });
-    accounts.collect()
+    let has_debts = (block.header.get_rules()).is_ok_and(|rules| !rules.has_sender_overdrafts);
+    let full_bills = (block.entries.iter().take_while(|_| has_debts)).filter(|entry| {
+        entry.receipt.cpu_us == entry.transaction.max_cpu_us && !entry.transaction.is_unsigned()
+    });
+    accounts
+        .chain(full_bills.map(|entry| entry.transaction.sender))
+        .collect()
 }
 
 /// Returns the entries of `changed_accounts`, or all without it, and those whose session has ended.

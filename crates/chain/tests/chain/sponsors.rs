@@ -257,16 +257,17 @@ fn sponsor_pays_what_its_own_bills_left_unpaid_under_version_4() {
             (unpaid_us, 0)
         );
         switch_rules(&mut chain, next_rules);
+        let usual_us = chain
+            .run_transaction(add_sponsor(chain.create_script("player1", &[]), 500))
+            .cpu_us;
         let transaction = add_sponsor(chain.create_script("player0", &[]), 0);
         let max_cpu_us = suggest_limit(&chain, &transaction);
         let receipt = chain.run_transaction(Transaction {
             max_cpu_us,
             ..transaction
         });
-        assert_eq!(
-            receipt.cpu_us.saturating_sub(receipt.resource_us.into()) == unpaid_us,
-            is_collected
-        );
+        let expected_us = u64::from(receipt.resource_us) + if is_collected { unpaid_us } else { 0 };
+        assert_eq!(receipt.charged_us(), expected_us.max(usual_us));
         assert_eq!(get_sponsored_unpaid_us(&chain), 0);
     }
 }

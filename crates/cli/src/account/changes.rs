@@ -267,10 +267,11 @@ async fn check_redemption_cost(
     public_key: PlayerKey,
 ) -> anyhow::Result<()> {
     let (keys, threshold) = (vec![AccountKey::full(public_key)], 1);
+    // The operator's own change costs as much, and no ban refuses its simulation.
     let redemption = Call::system(
-        account,
+        Name::OPERATOR,
         &SystemAction::SetKeys {
-            account,
+            account: Name::OPERATOR,
             keys,
             threshold,
         },

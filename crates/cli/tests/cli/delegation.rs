@@ -158,6 +158,8 @@ fn link_that_cannot_be_redeemed_replaces_no_key() {
     (devnet.run_command(&format!("account recover player0 {LINK_OPTIONS}")))
         .expect_failure("account set-allowance");
     assert_eq!(get_keys(), keys);
+    devnet.run_json("account ban player1 --devnet net");
+    devnet.run_json(&format!("account recover player1 {LINK_OPTIONS}"));
     let late_options = "--prepare late.json --valid-from 30h";
     (devnet.run_command(&format!(
         "account recover player1 {LINK_OPTIONS} {late_options}"

@@ -185,3 +185,21 @@ fn spare_copy_outlasts_a_ban() {
         assert_eq!(node.select_all(), calls[..1]);
     }
 }
+
+#[test]
+fn calls_that_a_new_debt_holds_back_release_their_bills_under_version_5() {
+    let mut node = TestNode::with_genesis(MempoolConfig::default(), |genesis| {
+        genesis.protocol_version = 5;
+        genesis.accounts[LIMITED_PLAYER].allowance_us = 1_000;
+    });
+    let sign_call = |node: &TestNode, action: &str, max_cpu_us| {
+        node.sign_modified(LIMITED_PLAYER, |body| {
+            (body.action, body.max_cpu_us) = (action.parse().unwrap(), max_cpu_us);
+        })
+    };
+    let calls = [(); 10].map(|()| sign_call(&node, "write_large", 100));
+    submit_pending(&node, &calls);
+    let block = node.finalize_block(node.build_block(&node.final_state, 1, &calls));
+    assert_eq!(block.entries.len(), 2);
+    submit_pending(&node, &[sign_call(&node, "play", 700)]);
+}

@@ -311,9 +311,8 @@ class ChainModel:
         )
         is_over_allowance = transaction.max_cpu_us > available_us
         is_correct = is_over_allowance == (receipt.error_code == "allowance_exceeded")
-        if is_over_allowance and self.keys.is_revocation(header, transaction):
-            # It needs the allowance only if it would fail, which `keys` does not predict.
-            is_correct = receipt.error_code in (None, "allowance_exceeded")
+        if is_over_allowance:
+            is_correct = receipt.error_code in self.keys.list_unfunded_results(header, transaction)
         template = "error_code is {} with {} us available: {}"
         report.require(
             Promise.REFUSALS, is_correct, template, receipt.error_code, available_us, transaction

@@ -96,16 +96,26 @@ class KeyModel:
             Promise.RECONFIGURATION, is_authorized, template, header.height, transaction
         )
 
-    def is_revocation(self, header: Header, transaction: Transaction) -> bool:
-        """Returns whether `transaction` removes keys of its sender or redeems its recovery key."""
+    def list_unfunded_results(self, header: Header, transaction: Transaction) -> set[str | None]:
+        """Returns the valid error codes of a `transaction` whose payer lacks its `max_cpu_us`."""
+        rejection: set[str | None] = {"allowance_exceeded"}
         if header.protocol_version < 6 or transaction.contract != "system" or transaction.sponsor:
-            return False
-        reader = Reader(transaction.args)
-        if transaction.action != "set_keys" or reader.read_name() != transaction.sender:
-            return transaction.action == "remove_key"
-        keys = self.get_authority(transaction.sender).keys
-        has_link = any(key.session and key.session[0] == RECOVERY_SCOPE for key in keys)
-        return has_link or read_authority(reader).keys < keys
+            return rejection
+        reader, old = Reader(transaction.args), self.get_authority(transaction.sender)
+        if transaction.action == "remove_key":
+            public_key = reader.read_fixed(32).hex()
+            keys = frozenset(key for key in old.keys if key.public_key[-64:] != public_key)
+            new, is_redemption = Authority(keys, old.threshold), False
+        elif transaction.action == "set_keys" and reader.read_name() == transaction.sender:
+            new = read_authority(reader)
+            is_redemption = any(key.session and key.session[0] == RECOVERY_SCOPE for key in old.keys)
+        else:
+            return rejection
+        has_signers = sum(not key.session for key in new.keys) >= new.threshold
+        if not (has_signers and (is_redemption or new.keys < old.keys)):
+            return rejection
+        # The remaining bytes are a base, whose staleness this model does not predict.
+        return {None, *rejection} if reader.offset < len(transaction.args) else {None}
 
     def set_authority(self, header: Header, name: str, authority: Authority) -> None:
         self.histories.setdefault(name, []).append((header.height, authority))
