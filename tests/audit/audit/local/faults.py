@@ -355,7 +355,8 @@ def inject_faults(devnet: Devnet, seed: int, fault_names: list[str], round_count
         if upgrade_protocol.__name__ in names:  # Most faults should hit the newest versions.
             step_count = len(steps)
             # The last three switches have their own generators, so that they change no other fault.
-            switches = (*((2, Random(seed)) for _ in range(3)), (3, random), (6, random))
+            steps.insert(step_count * 3 // 4, (upgrade_protocol.__name__, Random(seed)))
+            switches = ((2, Random(seed)), (2, Random(seed)), (3, random), (6, random))
             for divisor, generator in switches:
                 steps.insert(step_count // divisor, (upgrade_protocol.__name__, generator))
         for name, generator in steps:
