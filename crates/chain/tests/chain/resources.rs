@@ -118,7 +118,10 @@ fn limit_below_the_charge_for_the_transaction_is_refused_and_invalid() {
     let (block, _) = chain.build_block(&[sign_with_limit(minimum_us)]);
     let receipt = &block.entries[0].receipt;
     // The bytes of the error are an overdraft.
-    assert_eq!((receipt.cpu_us, receipt.charged_us()), (minimum_us, minimum_us + 3));
+    assert_eq!(
+        (receipt.cpu_us, receipt.charged_us()),
+        (minimum_us, minimum_us + 3)
+    );
     let verdict = check_rebuilt(&chain, &block, |entry| {
         entry.transaction = sign_with_limit(minimum_us - 1);
         entry.receipt.cpu_us -= 1;

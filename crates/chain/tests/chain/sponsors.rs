@@ -383,12 +383,17 @@ fn sponsor_pays_nothing_of_the_players_own_overdraft() {
     set_sponsorship(&mut chain, Some(100_000));
     let roll = |chain: &mut TestChain| {
         let script = [Reserve(10_000), Draw(1)];
-        let receipt = chain.run_transaction(add_sponsor(chain.create_script("player0", &script), 2_000));
+        let receipt =
+            chain.run_transaction(add_sponsor(chain.create_script("player0", &script), 2_000));
         (receipt.error_code, receipt.charged_us())
     };
     let expected = roll(&mut chain);
     let sponsor_used_us = get_usage(&chain, "callee").used_us;
-    assert!(chain.run_transaction(create_underpaid_call(&chain)).has_overdraft);
+    assert!(
+        chain
+            .run_transaction(create_underpaid_call(&chain))
+            .has_overdraft
+    );
     assert_eq!(get_usage(&chain, "callee").used_us, sponsor_used_us);
     assert_eq!(roll(&mut chain), expected);
 }

@@ -334,6 +334,8 @@ impl Ledger {
             (certified_height.unwrap_or(0).saturating_sub(final_height))
                 .max(self.fork_choice.get_unapplied_certificate_count() as u64),
         );
+        let is_behind = self.block_sync.get_status() > SyncStatus::Current;
+        self.services.history.set_packing_deferred(is_behind);
         let is_far_behind = self.block_sync.get_status() >= SyncStatus::Behind;
         let update =
             (self.fork_choice).update_progress(&self.services.progress.borrow(), is_far_behind);

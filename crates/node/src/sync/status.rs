@@ -70,12 +70,10 @@ impl StatusPublisher {
             }
             let mut status = create_local_status(&state, self.producer_key);
             let observation = self.observe_node(&status, start_height);
-            let has_unapplied_block = observation.peer_height > Some(observation.height);
             let verdict = tracker.record_observation(observation);
             log_phase_change(report.phase, verdict.phase, status.header.height);
             (report.phase, report.max_delay) = (verdict.phase, verdict.max_delay);
             self.listener.publish_sync_report(report.clone());
-            (self.history).set_packing_deferred(has_unapplied_block || verdict.is_lagging);
             is_ready = verdict.is_ready;
             (status.is_ready, status.quorum_delay) = (is_ready, verdict.reported_delay);
             status.has_distant_peers = (self.mesh.as_ref()).is_some_and(|mesh| {

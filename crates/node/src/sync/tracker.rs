@@ -54,7 +54,6 @@ pub(super) struct SyncVerdict {
     pub phase: SyncPhase,
     /// Whether the node has every block that was final at its start. Peers can then follow it.
     pub is_ready: bool,
-    pub is_lagging: bool,
     /// See [`meterchain_api::SyncReport::max_delay`].
     pub max_delay: Option<Duration>,
     /// The delay that a producer reports to its followers.
@@ -113,7 +112,6 @@ impl SyncTracker {
                 true => SyncPhase::Current,
             },
             is_ready: self.is_ready,
-            is_lagging: self.is_lagging,
             max_delay: (round_trip.filter(|_| status < SyncStatus::Behind))
                 .map(|delay| delay + Duration::from_micros(lag_block_count * SLOT_DURATION_US)),
             reported_delay: match round_trip {

@@ -333,6 +333,11 @@ impl<'a> Cluster<'a> {
         let mut checker = self.checker.lock();
         let mut pending_ids = BTreeSet::new();
         for (index, process) in self.list_processes() {
+            if process.status.lock().final_height + 2 <= checker.get_head().header.height {
+                let is_deferred = process.history.is_packing_deferred();
+                checker.add_count("packing.deferred_while_behind", is_deferred.into());
+                checker.add_count("packing.running_while_behind", (!is_deferred).into());
+            }
             let transactions = self.submissions.list_outstanding(&checker, index);
             let bills: BTreeMap<_, _> = transactions
                 .iter()

@@ -16,3 +16,17 @@ fn follower_whose_replay_lags_stays_on_the_stream() {
         30,
     );
 }
+
+#[test]
+fn follower_that_replays_too_slowly_defers_its_packing() {
+    let mut scenario = Scenario {
+        follower_count: 1,
+        transfers_per_second: 200,
+        transaction_time_us: 500,
+        ..Scenario::new(1, 4, 30_000)
+    };
+    scenario.add_fault(4_000, 20_000, [4], Fault::SlowCpu { factor: 11 });
+    let report = run_checked(&scenario);
+    assert_reached(&report, "packing.deferred_while_behind", 50);
+    assert_eq!(report.get_count("packing.running_while_behind"), 0);
+}

@@ -25,6 +25,11 @@ impl HistoryStore {
         (self.0.is_packing_deferred).store(is_deferred, Ordering::Relaxed);
     }
 
+    /// Returns the latest value of [`Self::set_packing_deferred`].
+    pub fn is_packing_deferred(&self) -> bool {
+        self.0.is_packing_deferred.load(Ordering::Relaxed)
+    }
+
     /// Compresses the oldest complete range of final blocks that has no pack, and returns whether there
     /// was one. [`Self::maintain`] then removes their log. A failure leaves the history as it was.
     ///
@@ -83,7 +88,7 @@ impl HistoryStore {
     ) -> Result<Option<PackWriter>> {
         let config = &self.0.config;
         let get_end_height = || {
-            let deferred_block_count = match self.0.is_packing_deferred.load(Ordering::Relaxed) {
+            let deferred_block_count = match self.is_packing_deferred() {
                 true => MAX_DEFERRED_PACK_COUNT * config.pack_block_count,
                 false => 0,
             };
