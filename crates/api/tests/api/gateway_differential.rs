@@ -282,12 +282,16 @@ impl Run {
     }
 }
 
-fn compare_run(rules: &Rules, seed: u64) {
+fn compare_run(rules: &Rules, is_revision_1: bool, seed: u64) {
     run_gateway_test(rules, async |mut fixture| {
         fixture.follower.move_state_to_store();
         let replica = fixture.start_replica(1).await;
         let gateway =
             (fixture.start_gateway_of([&fixture.admin_address, &replica.admin_address])).await;
+        if is_revision_1 {
+            gateway.relays[0].connect_revision_1(&fixture.admin_address);
+            gateway.relays[1].connect_revision_1(&replica.admin_address);
+        }
         let mut run = Run {
             generator: StdRng::seed_from_u64(seed),
             watcher: gateway.server.open_socket("").await,
@@ -315,10 +319,15 @@ fn compare_run(rules: &Rules, seed: u64) {
 
 #[test]
 fn gateway_answers_as_a_follower_on_protocol_5() {
-    (0..2).for_each(|seed| compare_run(Rules::V5, seed));
+    (0..2).for_each(|seed| compare_run(Rules::V5, false, seed));
+}
+
+#[test]
+fn gateway_answers_as_a_follower_with_the_messages_of_release_0_5_0() {
+    compare_run(Rules::V5, true, 4);
 }
 
 #[test]
 fn gateway_answers_as_a_follower() {
-    (2..4).for_each(|seed| compare_run(Rules::LATEST, seed));
+    (2..4).for_each(|seed| compare_run(Rules::LATEST, false, seed));
 }

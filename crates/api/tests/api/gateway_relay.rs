@@ -20,6 +20,7 @@ pub struct Relay {
     pub address: String,
     /// `None` while the follower is down.
     url: watch::Sender<Option<String>>,
+    query: Mutex<&'static str>,
     filter: Mutex<Filter>,
     is_held: watch::Sender<Predicate>,
     /// Everything that the gateway has sent.
@@ -32,6 +33,7 @@ impl Relay {
         let relay = Arc::new(Self {
             address: listener.local_addr().unwrap().to_string(),
             url: watch::Sender::new(None),
+            query: Mutex::new(LINK_QUERY),
             filter: Mutex::new(Box::new(|_| true)),
             is_held: watch::Sender::new(|_| false),
             messages: Mutex::default(),
@@ -48,14 +50,14 @@ impl Relay {
 
     /// Closes the links, and leads later ones to `admin_address`.
     pub fn connect_follower(&self, admin_address: &str) {
-        (self.url).send_replace(Some(format!(
-            "ws://{admin_address}{LINK_PATH}?{LINK_QUERY}"
-        )));
+        let url = format!("ws://{admin_address}{LINK_PATH}?{}", self.query.lock());
+        self.url.send_replace(Some(url));
     }
 
-    /// Like [`Self::connect_follower`], with the messages of release 0.5.0.
+    /// Like [`Self::connect_follower`], with the messages of release 0.5.0 from now on.
     pub fn connect_revision_1(&self, admin_address: &str) {
-        (self.url).send_replace(Some(format!("ws://{admin_address}{LINK_PATH}")));
+        *self.query.lock() = "";
+        self.connect_follower(admin_address);
     }
 
     /// Closes the links, and refuses new ones.

@@ -8,4 +8,4 @@
 
 **Cost.** None that was measurable.
 
-**Test.** `no_field_can_be_forged`, seen failing with only the check of `parent_height` removed. `overwritten_bytes_forge_nothing` is a seeded property test, which found nothing more, and `fuzz/decode_link_message.rs` a fuzz target.
+**Test.** `no_field_can_be_forged`, seen failing with only the check of `parent_height` removed. `overwritten_bytes_forge_nothing` is a seeded property test, which found nothing more, and `fuzz/decode_link_message.rs` a fuzz target, which found nothing in 5 million runs.

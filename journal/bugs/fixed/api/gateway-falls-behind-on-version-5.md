@@ -9,4 +9,4 @@ With a new follower at 0.6 s, the lag grew without bound. One address's 48 strea
 
 **Cost.** The API handles whole blocks on version 5: about 7 ms more latency than with the requests at 4,000 transactions a second, and a fuller block cache.
 
-**Test.** `new_blocks_of_protocol_5_wait_for_no_reply_of_a_follower_that_omits_the_operator_keys`.
+**Test.** `new_blocks_of_protocol_5_wait_for_no_reply_of_a_follower_that_omits_the_operator_keys`, seen failing without the fix.
