@@ -43,6 +43,9 @@ impl FollowOptions {
                 &json!({ "height": height }),
                 format!("the mirror is complete at height {height}"),
             ),
+            None if self.until_height.is_some() => anyhow::bail!(
+                "interrupted before the tables were complete at --until-height; the same command resumes"
+            ),
             None => Ok(()),
         }
     }

@@ -9,8 +9,8 @@ tables, and PostgreSQL's lock table is small. `ALTER TABLE` waited without a tim
 **Fix.** `tcp_user_timeout` defaults to 30 s. Each host gets its own attempt under `connect_timeout`. A transaction creates or copies at most 100
 tables, and has the blocks of one schema. A lock times out after 1.2 s, which outlasts the 1 s after which an autovacuum yields.
 
-**Test.** `mirror_leaves_a_host_that_accepts_a_connection_and_does_not_answer` failed without
-the fix. `mirror_creates_more_tables_than_one_transaction_can_lock` covers the tables. `indexed_text_a_long_query_and_a_column_named_true…` covers the readers. A unit test checks the timeout's setting, and a run with dropped packets its effect.
+**Test.** `mirror_leaves_a_host_that_accepts_a_connection_and_does_not_answer` and `mirror_creates_more_tables_than_one_transaction_can_lock` failed without
+the fix. `indexed_text_a_long_query_and_a_column_named_true…` covers the readers. A unit test checks the timeout's setting, and a run with dropped packets its effect.
 
 **Cost.** During such an upgrade a reader can wait 1.2 s, and the cursor stands until the long query ends. A backend that freezes within a
 statement, on a machine that still acknowledges, is not left. The deletion after a recovery still locks every table of events.

@@ -11,7 +11,8 @@ does not fit is retried with a warning, which also picks up a new index. A serve
 and four other options work, and the refusal of another names it.
 
 **Test.** `indexed_text_a_long_query_and_a_column_named_true…`, `mirror_checks_the_server_the_password_and_the_database` with such a certificate, and the
-conformance cases with a field `mro`. The last two failed without the fix. No test uses `sslcert`.
+conformance cases with a field `mro`. There is also `mirror_verifies_an_issued_certificate_and_presents_its_own`. All failed without the fix, the first at its
+first case.
 
 **Cost.** An indexed column has only the first 2,600 bytes of a text, shared among the index's columns. Such tuples are copied once more. An index on an
 expression or on JSON can still hold the mirror up until it is replaced.

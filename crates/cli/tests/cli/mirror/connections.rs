@@ -1,5 +1,7 @@
 //! Passwords, TLS, and databases that a mirror must not write to.
 
+use rustix::process::Signal;
+
 use super::postgres_server::{PASSWORD, PostgresServer};
 use super::test_database::TestDatabase;
 use crate::support::{TestDevnet, wait_until};
@@ -64,4 +66,38 @@ fn mirror_leaves_a_host_that_accepts_a_connection_and_does_not_answer() {
     let url = format!("postgresql://mirror@{hosts}/postgres?{options}");
     let _mirror = TestDatabase(url).spawn_mirror(&devnet, "");
     TestDatabase::list_both(&server, &devnet)[0].wait_for_height(0);
+}
+
+#[test]
+fn mirror_verifies_an_issued_certificate_and_presents_its_own() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let mut server = PostgresServer::start();
+    let names = ["authority.pem", "client.pem", "client.key"];
+    for (name, content) in names.into_iter().zip(server.require_issued_certificates()) {
+        devnet.write_file(name, content);
+    }
+    let run_mirror = |host: &str, options: &str| {
+        let (address, port) = (server.address.ip(), server.address.port());
+        let url = format!(
+            "postgresql://mirror@{host}:{port}/postgres?hostaddr={address}&sslrootcert=authority.pem{options}"
+        );
+        (TestDatabase(url).spawn_mirror(&devnet, "--until-height 0")).wait_for_exit()
+    };
+    let (host, identity) = (
+        server.address.ip().to_string(),
+        "&sslcert=client.pem&sslkey=client.key",
+    );
+    run_mirror(&host, "").expect_failure("requires a valid client certificate");
+    run_mirror("other.example", identity).expect_failure("trusted certificate");
+    run_mirror(&host, identity).expect_success();
+}
+
+#[test]
+fn copy_that_is_interrupted_before_its_height_fails() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let database = TestDatabase(format!("sqlite:{}", devnet.get_path("rows.db").display()));
+    let mirror = database.spawn_mirror(&devnet, "--until-height 1000000");
+    database.wait_for_height(0);
+    mirror.send_signal(Signal::TERM);
+    mirror.wait_for_exit().expect_failure("interrupted before");
 }

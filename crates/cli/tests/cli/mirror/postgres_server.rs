@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::atomic::{AtomicU16, Ordering};
 
-use rcgen::{BasicConstraints, CertificateParams, IsCa, KeyPair};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use rustix::process::{Pid, Signal, geteuid, kill_process};
 use tempfile::TempDir;
 
@@ -109,6 +109,37 @@ impl PostgresServer {
 
     pub fn get_certificate_path(&self) -> PathBuf {
         self.directory.path().join("data/server.crt")
+    }
+
+    /// Restarts the server with a certificate from a new authority, which must also have issued each
+    /// TLS client's. Returns the authority's certificate, and a client's certificate and key.
+    pub fn require_issued_certificates(&mut self) -> [String; 3] {
+        let mut parameters = CertificateParams::default();
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        (parameters.distinguished_name).push(DnType::CommonName, "authority");
+        let authority =
+            CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap();
+        let issue_certificate = |name: String| {
+            let (key, parameters) = (
+                KeyPair::generate().unwrap(),
+                CertificateParams::new([name]).unwrap(),
+            );
+            (
+                parameters.signed_by(&key, &authority).unwrap().pem(),
+                key.serialize_pem(),
+            )
+        };
+        let (certificate, key) = issue_certificate(self.address.ip().to_string());
+        self.crash();
+        self.write_private_file("data/server.crt", &certificate);
+        self.write_private_file("data/server.key", &key);
+        self.write_private_file("data/authority.crt", &authority.pem());
+        self.write_private_file("data/postgresql.auto.conf", "ssl_ca_file = 'authority.crt'");
+        let rule = "hostssl all all all scram-sha-256 clientcert=verify-ca";
+        self.write_private_file("data/pg_hba.conf", rule);
+        self.resume();
+        let (certificate, key) = issue_certificate("mirror".into());
+        [authority.pem(), certificate, key]
     }
 
     /// Starts the stopped server, and returns once it accepts queries.

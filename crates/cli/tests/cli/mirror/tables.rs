@@ -313,13 +313,14 @@ fn indexed_text_a_long_query_and_a_column_named_true_stop_neither_the_mirror_nor
 fn mirror_creates_more_tables_than_one_transaction_can_lock() {
     let devnet = TestDevnet::start("--producers 1 --accounts 1");
     devnet.run_json("epoch schedule --set deployment_delay_slots=1 --devnet net");
-    let server = PostgresServer::start_with_settings("max_connections = 10");
+    let server =
+        PostgresServer::start_with_settings("max_connections = 10\nmax_locks_per_transaction = 20");
     let fields = list_fields(&[("name", json!("string"))]);
-    let tables = (0..600).map(|index| create_table(&format!("t{index}"), "u8", &fields));
+    let tables = (0..1_000).map(|index| create_table(&format!("t{index}"), "u8", &fields));
     deploy_store(&devnet, &Vec::from_iter(tables), json!([]), "");
     let [postgres, _] = TestDatabase::list_both(&server, &devnet);
     let _mirror = postgres.spawn_mirror(&devnet, "");
     postgres.wait_for_height(devnet.get_height("p0"));
     let query = "SELECT count(*) FROM meterchain_tables WHERE contract = 'pg' AND kind = 'rows' AND is_complete";
-    assert_eq!(postgres.query(query), [["600"]]);
+    assert_eq!(postgres.query(query), [["1000"]]);
 }
