@@ -518,6 +518,9 @@ impl BlockBuilder {
         if transaction.is_settlement() && self.hold_settlement(&entry, run_cost)? {
             return Ok(RunStatus::Abandoned(AbandonReason::Upgrade));
         }
+        if transaction.is_settlement() && self.excludes_transactions(required) {
+            return Ok(RunStatus::DidNotFit);
+        }
         let is_paid = self.scheduled_run.is_some() || transaction.is_sponsored_draw_entry();
         if entry.receipt.outcome() == Outcome::Rejected && !is_paid {
             let (shared, cost) = (&self.block.shared, ResourceCost::of_entry(&entry));

@@ -8,12 +8,28 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use meterchain_state::{State, StateReader, WriteSet};
 use meterchain_types::state_key::TICKET_PREFIX;
-use meterchain_types::{FailedTicket, LocalFault, Name, ScheduleRules, encode, state_key};
+use meterchain_types::{FailedTicket, LocalFault, Name, ScheduleRules, encode};
 
-use crate::records::{decode_record, read_storage_usage};
+use crate::records::{decode_record, read_record};
 
 /// The second byte of the key of a [`FailedTicket`], with the contract, the due slot and the ticket's id.
 pub(crate) const FAILED_TAG: u8 = 3;
+
+/// The same for the total size of a contract's failed tickets.
+const TOTAL_TAG: u8 = 4;
+
+fn create_total_key(contract: &Name) -> Bytes {
+    encode(&(TICKET_PREFIX, TOTAL_TAG, contract)).into()
+}
+
+/// Returns the size of the failed tickets of `contract`. It is apart from the storage usage, where it
+/// could fail their own retries and the deployment that repairs them.
+pub(crate) fn read_failed_bytes(
+    state: &impl StateReader,
+    contract: &Name,
+) -> Result<u64, LocalFault> {
+    Ok(read_record(state, &create_total_key(contract))?.unwrap_or(0))
+}
 
 fn create_key(failed: &FailedTicket) -> Bytes {
     let position = (failed.due_slot.to_be_bytes(), failed.ticket.id);
@@ -41,7 +57,7 @@ pub(crate) struct FailedTickets {
     /// Those that have failed in this block.
     added: BTreeMap<Bytes, FailedTicket>,
     removed_keys: Vec<Bytes>,
-    /// The change of the contract's storage usage.
+    /// The change of [`read_failed_bytes`].
     delta_bytes: i64,
 }
 
@@ -95,16 +111,16 @@ impl FailedTickets {
         let added = self.added.into_iter();
         writes.extend(added.map(|(key, failed)| (key, Some(encode(&failed).into()))));
         if self.delta_bytes != 0 {
-            let usage_bytes =
-                read_storage_usage(state, &self.contract)?.saturating_add_signed(self.delta_bytes);
-            let key = state_key::storage_usage(&self.contract);
-            writes.insert(key, Some(encode(&usage_bytes).into()));
+            let total_bytes =
+                read_failed_bytes(state, &self.contract)?.saturating_add_signed(self.delta_bytes);
+            let value = (total_bytes > 0).then(|| encode(&total_bytes).into());
+            writes.insert(create_total_key(&self.contract), value);
         }
         Ok(())
     }
 }
 
-/// A failed ticket counts against its contract's storage quota as a scheduled call does.
+/// A failed ticket has the size of a scheduled call.
 fn count_bytes(rules: &ScheduleRules, failed: &FailedTicket) -> u64 {
     (rules.overhead_bytes).saturating_add(failed.ticket.args.len().try_into().unwrap_or(u64::MAX))
 }

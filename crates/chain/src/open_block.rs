@@ -72,7 +72,7 @@ impl SharedBlock {
         contract: &Name,
     ) -> Result<bool, LocalFault> {
         self.writes.flush_sums();
-        has_allowance(&state, contract, self.context.slot)
+        has_allowance(self.rules, &state, contract, self.context.slot)
     }
 
     /// Returns the first of `count` positions that follow all earlier ones.

@@ -100,6 +100,17 @@ impl BlockBuilder {
             && (self.block.tickets).is_next_entry(transaction, has_allowance)?)
     }
 
+    /// Returns whether a settlement of `cost` waits for the next block, because it alone takes over half
+    /// of a slot's fuel or cold keys. Such settlements leave every other block to transactions.
+    pub(super) fn excludes_transactions(&self, cost: ResourceCost) -> bool {
+        let environment = self.block.shared.get_environment();
+        let parameters = &environment.epoch.parameters;
+        let key_limit = (environment.rules.resources.as_ref())
+            .map_or(u64::MAX, |rules| rules.compute_key_limit(parameters));
+        environment.height.is_multiple_of(2)
+            && (cost.fuel > parameters.fuel_per_slot / 2 || cost.cold_keys > key_limit / 2)
+    }
+
     /// Returns whether the settlement `entry` has failed because an upgrade's indexes are not ready, and
     /// then makes its contract's tickets wait. That keeps their order, and under version 5 their stakes.
     pub(super) fn hold_settlement(

@@ -44,7 +44,7 @@ use self::required_cost::{compute_required_cost, describe_draw};
 pub(crate) use self::resources::ResourceCounter;
 pub(crate) use self::revocation::is_exempt_revocation;
 use self::settlement::{Settlement, StorageDeltas};
-pub use self::settlement_budget::has_allowance;
+pub(crate) use self::settlement_budget::has_allowance;
 use self::settlement_budget::{SettlementBudget, charge_contract, get_postponed_charge_us};
 use self::stop_guard::StopGuard;
 pub(crate) use self::system::create_account;

@@ -7,7 +7,8 @@ use meterchain_metering::window::{add_charge, compute_usage};
 use meterchain_state::StateReader;
 use meterchain_types::state_key::{ACCOUNT_PREFIX, with_name_key};
 use meterchain_types::{
-    DrawTerms, ErrorCode, LocalFault, Name, Outcome, Receipt, SignedTransaction, SystemAction,
+    DrawTerms, ErrorCode, LocalFault, Name, Outcome, Receipt, Rules, SignedTransaction,
+    SystemAction,
 };
 use meterchain_vm::Halt;
 
@@ -17,14 +18,18 @@ use crate::records::{read_account, read_draw_limit};
 use crate::shared_sums::AllowanceCheck;
 use crate::transaction_state::TransactionState;
 
-/// Returns whether the account of `contract` has any allowance left at `slot`.
-pub fn has_allowance(
+/// Returns whether the account of `contract` can pay for a retry at `slot`. Retries leave it the allowance
+/// for the largest deployment, which repairs them, or half of its allowance if that is less.
+pub(crate) fn has_allowance(
+    rules: &Rules,
     state: &impl StateReader,
     contract: &Name,
     slot: u64,
 ) -> Result<bool, LocalFault> {
     let window = read_account(state, contract)?.unwrap_or_default().window;
-    Ok(compute_usage(&window, slot).is_ok_and(|usage| usage.available_us > 0))
+    let deployment_us = (rules.resources.as_ref()).map_or(0, |rules| rules.system_extra_us);
+    let reserved_us = deployment_us.min(window.allowance_us / 2);
+    Ok(compute_usage(&window, slot).is_ok_and(|usage| usage.available_us > reserved_us))
 }
 
 /// The limits of one attempt.

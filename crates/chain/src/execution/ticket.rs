@@ -10,6 +10,7 @@ use meterchain_vm::Halt;
 
 use super::host::TransactionHost;
 use super::settlement::check_quota;
+use crate::failed_tickets::read_failed_bytes;
 use crate::{BlockError, InvalidBlock, records};
 
 /// No ticket is committed this close to an activation, so that the earlier ones are settled by their own code.
@@ -49,7 +50,16 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
         }
         // A settlement can pass both limits, as an action can after its draw.
         self.check_owed_bytes(&ticket.contract)?;
-        check_quota(self.state, &ticket.contract, 0)?;
+        // Failed tickets reserve room for what their retries will write.
+        let failed_bytes = match environment.rules.has_sponsored_settlements {
+            true => read_failed_bytes(self.state, &ticket.contract)?,
+            false => 0,
+        };
+        check_quota(
+            self.state,
+            &ticket.contract,
+            failed_bytes.try_into().unwrap_or(i64::MAX),
+        )?;
         let byte_count = ticket.to_event().data.len();
         let entry_fuel = (environment.rules.engine.fuel.transaction).compute_fuel(byte_count);
         (self.meter).prepay_settlement(ticket.max_fuel.saturating_add(entry_fuel), byte_count)?;

@@ -2,14 +2,17 @@
 //!
 //! Leaders take no commit shortly before an activation, so only the tickets that wait are at risk.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use anyhow::Result;
 use meterchain_client::{Client, ContractInfo, PendingTicket};
-use meterchain_types::Rules;
+use meterchain_types::{Rules, SLOT_DURATION_US};
 
 use super::overrides::{ChangeKind, Findings};
 
 /// A ticket is settled about a block after its commit, so an older one is in a backlog or has no seed.
-const MAX_ORDINARY_AGE_SLOTS: u64 = 10;
+const MAX_ORDINARY_AGE_SLOTS: u64 = 4;
 /// The shortest delay in which the tickets of a deployment's own block are settled, if one leader fails.
 const MIN_DELAY_SLOTS: u64 = 4;
 /// The time between this check and the block of the deployment.
@@ -25,12 +28,19 @@ async fn list_waiting_tickets(
         Err(error) if error.code() == Some("not_found") => return Ok(None),
         result => result?,
     };
-    let is_overdue = |slot: u64| slot.saturating_add(MAX_ORDINARY_AGE_SLOTS) < deployed.slot;
-    tickets.retain(|ticket| {
-        deployed.is_paused
-            || ticket.failure.is_some()
-            || ticket.due_slot.parse().is_ok_and(is_overdue)
-    });
+    if deployed.is_paused {
+        return Ok(Some(tickets));
+    }
+    // Only time tells a backlog from the tickets of the latest block.
+    let ids = BTreeSet::from_iter(tickets.iter().map(|ticket| ticket.id));
+    for _ in 0..MAX_ORDINARY_AGE_SLOTS {
+        if tickets.iter().all(|ticket| ticket.failure.is_some()) {
+            break;
+        }
+        tokio::time::sleep(Duration::from_micros(SLOT_DURATION_US)).await;
+        tickets = client.list_pending_tickets(deployed.name).await?;
+        tickets.retain(|ticket| ids.contains(&ticket.id));
+    }
     Ok(Some(tickets))
 }
 

@@ -87,9 +87,7 @@ impl Selector {
         }
         let is_stopped = matches!(
             status,
-            RunStatus::Abandoned(
-                AbandonReason::RealTimeStop | AbandonReason::DepletedLimit | AbandonReason::Upgrade
-            )
+            RunStatus::Abandoned(AbandonReason::RealTimeStop | AbandonReason::DepletedLimit)
         );
         // A run that was cut short early says nothing about its action.
         if status == RunStatus::Included || run.is_rejected || is_overrun {

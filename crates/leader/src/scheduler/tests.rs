@@ -188,3 +188,64 @@ fn batch_that_was_selected_ahead_returns_to_its_queue_if_the_previous_one_is_cut
     assert_eq!(leader.builder.get_entries().len(), first_index + 6_300);
     leader.assert_senders_keep_order();
 }
+
+#[test]
+fn heavy_commit_that_an_upgrade_holds_back_does_not_suspend_its_sender() {
+    let mut genesis = create_genesis(21, 2);
+    meterchain_testkit::add_lottery_contract(&mut genesis, "lottery");
+    let account = genesis.accounts.last_mut().unwrap();
+    (account.can_deploy, account.keys) =
+        (true, vec![meterchain_testkit::derive_full_key("lottery")]);
+    let code = genesis.contracts.last().unwrap().code.clone();
+    let mut chain = TestChain::new(&genesis);
+    let mut deployment = chain
+        .create_system_transaction("lottery", &meterchain_types::SystemAction::Deploy { code });
+    deployment.max_cpu_us = 100_000;
+    assert_eq!(chain.run_transaction(deployment).error_code, None);
+
+    let work = chain.create_script("player0", &[Step::Loop(10_000_000)]);
+    let mut commit = chain
+        .sign_commit("player0", meterchain_testkit::LossReaction::Nothing)
+        .body()
+        .clone();
+    (commit.max_cpu_us, commit.options.incarnation) = (100_000, Some(0));
+    commit.options.leading_calls = [meterchain_types::LeadingCall {
+        contract: work.contract,
+        action: work.action,
+        args: work.args,
+        abi_fingerprint: None,
+    }]
+    .into();
+    let (transaction, ledger) = (
+        chain.sign_transaction(commit),
+        CostLedger::new(&chain.head.epoch),
+    );
+    let mut held_count = 0;
+    for _ in 0..10 {
+        let (mut builder, mut scheduler) = (chain.start_block(), Scheduler::new(ledger.clone()));
+        scheduler.push_candidates([Candidate {
+            transaction: transaction.clone(),
+            holder: Name::SYSTEM,
+            is_overdue: false,
+        }]);
+        while let Some(batch) = scheduler.take_batch(&ROOM) {
+            let executed =
+                (batch.execute(&mut builder, ROOM.time_until_seal, |_| false, || false)).unwrap();
+            let held =
+                meterchain_chain::RunStatus::Abandoned(meterchain_chain::AbandonReason::Upgrade);
+            held_count += executed
+                .iter_runs()
+                .filter(|run| run.status == held)
+                .count();
+            scheduler.settle_batch(executed, 0.0);
+        }
+    }
+    assert!(
+        !ledger
+            .read_costs()
+            .accounts
+            .get_forecast(&transaction)
+            .is_suspended
+    );
+    assert_eq!(held_count, 10);
+}

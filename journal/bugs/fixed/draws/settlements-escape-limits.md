@@ -9,8 +9,8 @@ A game of 410 KB could not pay through a token of 260 KB.
 The budget of modules started before the game's own was entered.
 
 **Fix.** Under version 6 a ticket [survives a failure](../../../decisions/protocol/ticket-retries.md). A settlement therefore fails above the quota, and its contract pays the ordinary prices beyond
-the prepayment. The budget of modules starts at its calls. Under both versions, a leader gives settlements at most half of each budget that it has released. A settlement that alone can pass
-that half starts only in every other block. Version 5 keeps the quota and the prices as they were, since leaving such settlements out would only block the contract's queue.
+the prepayment. The budget of modules starts at its calls. Under both versions, a leader gives settlements at most half of each budget that it has released. A settlement that alone passes
+that half is only in every other block. Version 5 keeps the quota and the prices as they were, since leaving such settlements out would only block the contract's queue.
 
 **Cost.** A backlog of settlements drains at half of a block's budget, also when no transaction waits. A contract needs allowance for large settlements.
 

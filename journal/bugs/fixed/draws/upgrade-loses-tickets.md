@@ -12,6 +12,9 @@ precedes any draw of the transaction. `contract deploy` reads the new route for 
 A block must hold a scheduled call, so under version 6 its commit fails as `upgrade_pending` and is attempted again. Under version 5 the command refuses a changed action while a call is about to be due.
 Whatever slips through, such as a halt during the whole delay, [stays pending](failed-settlement-loses-stake.md) under version 6.
 
+The first version of the check took every ticket of the last 10 slots for an ordinary one. A tester lost 1,257 of a fresh backlog of 10,000 under version 5. The command now watches the listed tickets for 4 slots, and
+counts those that remain as waiting. Only the tester's script shows that; no test builds such a backlog.
+
 **Cost.** Commits wait for up to 5 s at each upgrade. A contract's tickets wait while one of them needs an index that is being built.
 
 **Tests.** `leader_holds_commits_until_an_upgrade_is_active`, `settlements_wait_in_their_order_while_an_index_is_incomplete`,

@@ -36,6 +36,7 @@ from audit.record import Json
 
 MAX_LIFETIME_SLOTS = 600
 CAPPED_SHARE_VERSION = 6
+RETRY_RESERVE_US = 4_000_000
 BALANCE_ROW_PREFIX = b"balances\0"
 
 
@@ -249,9 +250,12 @@ class ChainModel:
     ) -> None:
         sponsor = transaction.sponsor
         has_allowance = bool(sponsor and self.windows[sponsor].get_available_us(header.slot))
-        self.tickets.apply_draw_entry(
-            header, transaction, terms, receipt, has_allowance=has_allowance
-        )
+        can_retry = False
+        if sponsor:
+            window = self.windows[sponsor]
+            reserved_us = min(RETRY_RESERVE_US, window.allowance_us // 2)
+            can_retry = window.get_available_us(header.slot) > reserved_us
+        self.tickets.apply_draw_entry(header, transaction, terms, receipt, has_allowance=can_retry)
         charge_us = 0
         if has_allowance:
             resource_us, epoch = compute_resource_us(transaction, receipt, 0), self.epochs.current

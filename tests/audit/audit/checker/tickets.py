@@ -189,7 +189,7 @@ class TicketModel:
         *,
         has_allowance: bool = True,
     ) -> None:
-        """`has_allowance` tells whether the account of the entry's contract has any left."""
+        """`has_allowance` tells whether the account of the entry's contract can pay for a retry."""
         report, contract = self.report, transaction.contract
         is_sponsored = header.protocol_version >= SPONSORED_VERSION and contract != "system"
         bill = (receipt.cpu_us, 0 if is_sponsored else receipt.charged_us, transaction.sponsor)

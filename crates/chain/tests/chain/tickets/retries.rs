@@ -45,7 +45,7 @@ fn failed_settlement_is_retried_with_the_same_draw_until_an_upgrade_repairs_it()
             }
         }
         assert_eq!((slots, count_stakes(&chain)), (vec![1, 2, 6, 14], [1, 0]));
-        assert_eq!(read_usage(&chain), initial_bytes + 256);
+        assert_eq!(read_usage(&chain), initial_bytes);
         assert!(crate::support::get_usage(&chain, "chests").used_us > 0);
 
         upgrade_contract(&mut chain, Chests::default());
@@ -55,7 +55,7 @@ fn failed_settlement_is_retried_with_the_same_draw_until_an_upgrade_repairs_it()
         draws.extend(iter_attempts(&block).map(|(_, entry)| encode(&entry.receipt.inputs)));
         assert_eq!((draws.len(), count_stakes(&chain)), (1, [1, 1]));
         // The new row has 64 + 1 + 8 bytes.
-        assert_eq!(read_usage(&chain), upgraded_bytes - 256 + 73);
+        assert_eq!(read_usage(&chain), upgraded_bytes + 73);
         assert!(!has_ticket_records(&chain));
     }
 }
@@ -221,6 +221,79 @@ fn ticket_of_version_5_is_kept_after_the_upgrade_to_version_6() {
     chain.append_block(&[sign_purchases(&chain, 1).remove(0), change]);
     chain.append_settling_block(&[]);
     assert_eq!(chain.head.list_failed_tickets().unwrap().len(), 1);
+}
+
+#[test]
+fn failed_tickets_stop_commits_at_their_limit_but_not_their_own_retries() {
+    let version = Chests {
+        argument_bytes: 1_000,
+        ..Chests::from_action(ABORT)
+    };
+    let mut chain = version.create_chain(Rules::LATEST);
+    let account = parse_name("chests");
+    let storage_quota_bytes = read_storage_usage(&chain.head.state, &account).unwrap() + 10_000;
+    chain.run_system_action(
+        "operator",
+        &SystemAction::SetQuota {
+            account,
+            storage_quota_bytes,
+        },
+    );
+    chain.append_block(&sign_purchases(&chain, 10));
+    chain.append_settling_block(&[]);
+    let block = chain.append_block(&sign_purchases(&chain, 1));
+    assert_eq!(
+        block.entries[0].receipt.error_code,
+        Some(ErrorCode::QuotaExceeded)
+    );
+    upgrade_contract(&mut chain, Chests::default());
+    chain.append_settling_block(&[]);
+    assert_eq!(count_stakes(&chain), [10, 10]);
+    assert!(!has_ticket_records(&chain));
+}
+
+#[test]
+fn retries_leave_the_allowance_for_a_repair() {
+    let mut chain = Chests::from_action(ENDLESS_LOOP).create_chain(Rules::LATEST);
+    let (account, allowance_us) = (parse_name("chests"), 20_000);
+    chain.run_system_action(
+        "operator",
+        &SystemAction::SetAllowance {
+            account,
+            allowance_us,
+        },
+    );
+    chain.append_block(&sign_purchases(&chain, 2));
+    for _ in 0..5 {
+        chain.next_slot += 100;
+        chain.append_settling_block(&[]);
+    }
+    // The last retry can pass the reserve by its own 2 ms.
+    let available_us = crate::support::get_usage(&chain, "chests").available_us;
+    assert!((7_900..=10_100).contains(&available_us), "{available_us}");
+}
+
+#[test]
+fn settlements_that_fill_a_block_leave_every_other_one_to_transactions() {
+    let mut chain = Chests::from_action(ENDLESS_LOOP)
+        .create_chain_with(|genesis| genesis.parameters = Parameters::for_capacity(1));
+    chain.append_block(&sign_purchases(&chain, 20));
+    let counts = [(); 8].map(|()| {
+        let block = chain.append_settling_block(&[chain.sign_roll("player0")]);
+        let signed = block
+            .entries
+            .iter()
+            .filter(|entry| !entry.transaction.is_unsigned());
+        (iter_attempts(&block).count(), signed.count())
+    });
+    assert!(
+        counts.iter().filter(|(attempts, _)| *attempts > 0).count() >= 4,
+        "{counts:?}"
+    );
+    assert!(
+        counts.iter().filter(|(_, signed)| *signed > 0).count() >= 4,
+        "{counts:?}"
+    );
 }
 
 /// Returns a random change of the contract's code, pause, allowance or quota.

@@ -78,7 +78,7 @@ fn settlements_pass_the_storage_quota_by_one_action_and_the_others_wait() {
     );
     assert_eq!(error_codes[..3], [None; 3]);
     assert_eq!(error_codes[3..], [Some(ErrorCode::QuotaExceeded); 17]);
-    assert!(read_usage(&chain) < quota_bytes + 4_100 + 17 * 256);
+    assert!(read_usage(&chain) < quota_bytes + 4_100);
     set_quota(&mut chain, 1 << 20);
     chain.append_settling_block(&[]);
     assert_eq!(count_stakes(&chain), [20, 20]);

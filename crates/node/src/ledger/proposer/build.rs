@@ -9,7 +9,7 @@ use meterchain_leader::turn::{BlockLimit, HashingSchedule, SizeLimits, UsedShare
 use meterchain_mempool::Mempool;
 use meterchain_platform::{NodeEvent, emit_event};
 use meterchain_types::timing::{SEAL_LAG, STEP_TIME};
-use meterchain_types::{Block, BlockContext, Hash, LocalFault, Name, Transaction};
+use meterchain_types::{Block, BlockContext, Hash, LocalFault, Name};
 use tracing::{debug, warn};
 
 use super::BuildPlan;
@@ -259,12 +259,7 @@ impl Build {
         let costs = self.mempool.get_cost_ledger();
         let (start_usage, earlier_share) = (self.builder.get_usage(), self.settlement_share);
         let compute_share = |usage| self.limits.add_shares(earlier_share, start_usage, usage);
-        let is_admitted = |settlement: &Transaction| {
-            let max_fuel = (settlement.options.draw.as_ref()).map_or(0, |terms| terms.max_fuel);
-            // One that alone can pass that half leaves every other block to transactions.
-            (max_fuel <= self.fuel_per_slot / 2 || self.parent_height.is_multiple_of(2))
-                && costs.admits_settlement(settlement, time_until_seal)
-        };
+        let is_admitted = |settlement: &_| costs.admits_settlement(settlement, time_until_seal);
         let has_settlements = tickets.execute_step(&mut self.builder, is_admitted, |usage| {
             self.limits.find_reached(usage).is_some()
                 || self.limits.is_ahead_of_pace(usage, time_until_seal)
