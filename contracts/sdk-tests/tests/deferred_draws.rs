@@ -68,6 +68,18 @@ fn limits_of_a_ticket_are_those_of_a_real_chain() {
 }
 
 #[test]
+fn settlement_can_pass_its_max_fuel_up_to_the_draw_limit() {
+    for (draw_limit, expected) in [(16_000_000, None), (1_000, Some("reservation_exceeded"))] {
+        let mut chain = TestChain::new();
+        chain.allow_warnings();
+        chain.set_draw_limit(draw_limit);
+        chain.send_call("ann", place_bet::call(1, 1_000)).unwrap();
+        let receipt = chain.script_draws([1]).settle_ticket::<Settlement>();
+        assert_eq!(receipt.error_code.as_deref(), expected);
+    }
+}
+
+#[test]
 fn paused_contract_keeps_its_ticket_and_an_upgrade_keeps_the_pause() {
     let mut chain = TestChain::new();
     chain.allow_warnings();

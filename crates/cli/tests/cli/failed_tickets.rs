@@ -39,6 +39,13 @@ fn failed_ticket_is_listed_survives_upgrades_and_is_paid_after_a_repair() {
     let page = list_tickets();
     let failure = &page["tickets"][0]["failure"];
     assert_eq!(failure["error_code"], "arithmetic_overflow", "{page}");
+    let history = devnet
+        .run_json("account history quest --devnet net")
+        .to_string();
+    assert!(
+        history.contains("postpone_ticket") && history.contains("player0"),
+        "{history}"
+    );
     deploy_source(&devnet, &create_chest_source("_luck: u8", "1", ""), "")
         .expect_failure("--allow tickets:open");
     deploy_source(&devnet, &create_chest_source("", "", ""), "").expect_success();

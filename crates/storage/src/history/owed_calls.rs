@@ -67,9 +67,11 @@ impl HistoryStore {
         &self,
         id: &TransactionId,
     ) -> Result<Option<Vec<CallReceipt>>, LocalFault> {
-        match RecordFile::open(&*self.0.file_system, &get_file_name(id)) {
-            Err(HistoryError::MissingFile { .. }) => Ok(None),
-            file => Ok(Some(file?.read_file_header()?.0)),
+        let file = RecordFile::open(&*self.0.file_system, &get_file_name(id));
+        match file.and_then(|file| file.read_file_header()) {
+            // Another node can have an intact copy, and the other calls of a page need none.
+            Err(error) if error.is_corruption() => Ok(None),
+            result => Ok(Some(result?.0)),
         }
     }
 }

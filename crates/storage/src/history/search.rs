@@ -110,7 +110,7 @@ impl HistoryFilter {
             || self.sender == Some(transaction.sender)
             || (self.sponsor == Some(transaction.get_payer())
                 && (stored.entry.receipt.outcome() != Outcome::Rejected
-                    || transaction.is_scheduled()));
+                    || transaction.is_unsigned()));
         let mut calls = (transaction.iter_calls())
             .filter(|call| self.action.is_none_or(|name| name == *call.action));
         if !has_account || !self.slots.contains(&stored.slot) || calls.clone().next().is_none() {

@@ -1,6 +1,6 @@
 # One settlement could use up every block of a small budget
 
-**Found by** a model that tested the retries of protocol version 6, before its release.
+**Found by** a model that tested the retries of protocol version 6, as a lead. A test at the smallest budget reproduced it. Real nodes at `--capacity 500` did not show it.
 
 **Symptom.** Settlements with a small `max_fuel` read thousands of rows at their contract's cost. Each was the first entry of its block and left no room for transactions.
 

@@ -342,13 +342,16 @@ fn get_topics(scope: &RequestScope) -> HeadTopics {
     }
 }
 
-/// The usage that a sponsor has paid stays in the state after its offer ends. The histories of all
+/// The usage that a sponsor has paid stays in the state after its offer ends, and a contract sponsors
+/// its settlements without either. The histories of all
 /// other accounts need no index of tags, which the packs of release 0.2.0 lack.
 fn has_been_sponsor(scope: &RequestScope, name: Name) -> ApiResult<bool> {
     let account = load_account(scope, &scope.pin_state(None)?, name)?;
     let head = &scope.head.chain_state;
     let scan_usage = |prefix: &[u8]| head.state.scan(prefix, None, 1);
     Ok(account.sponsorship.is_some()
+        || (head.header.get_rules()?.has_sponsored_settlements
+            && meterchain_chain::records::read_contract(&head.state, &name)?.is_some())
         || (head.header.get_rules()?.has_transaction_options
             && !with_name_key(SPONSORED_USAGE_PREFIX, &name, scan_usage)?.is_empty()))
 }
