@@ -8,7 +8,7 @@ use meterchain_state::StateReader;
 use meterchain_types::state_key::{ACCOUNT_PREFIX, with_name_key};
 use meterchain_types::{
     DrawTerms, ErrorCode, LocalFault, Name, Outcome, Receipt, Rules, SignedTransaction,
-    SystemAction,
+    SystemAction, UsageWindow,
 };
 use meterchain_vm::Halt;
 
@@ -18,8 +18,14 @@ use crate::records::{read_account, read_draw_limit};
 use crate::shared_sums::AllowanceCheck;
 use crate::transaction_state::TransactionState;
 
-/// Returns whether the account of `contract` can pay for a retry at `slot`. Retries leave it the allowance
-/// for the largest deployment, which repairs them, or half of its allowance if that is less.
+/// Returns what retries and fuel beyond `max_fuel` leave of `window`: the allowance for the largest
+/// deployment, which repairs them, or half of it if that is less.
+fn compute_reserved_us(rules: &Rules, window: &UsageWindow) -> u64 {
+    let deployment_us = (rules.resources.as_ref()).map_or(0, |rules| rules.system_extra_us);
+    deployment_us.min(window.allowance_us / 2)
+}
+
+/// Returns whether the account of `contract` can pay for a retry at `slot`.
 pub(crate) fn has_allowance(
     rules: &Rules,
     state: &impl StateReader,
@@ -27,8 +33,7 @@ pub(crate) fn has_allowance(
     slot: u64,
 ) -> Result<bool, LocalFault> {
     let window = read_account(state, contract)?.unwrap_or_default().window;
-    let deployment_us = (rules.resources.as_ref()).map_or(0, |rules| rules.system_extra_us);
-    let reserved_us = deployment_us.min(window.allowance_us / 2);
+    let reserved_us = compute_reserved_us(rules, &window);
     Ok(compute_usage(&window, slot).is_ok_and(|usage| usage.available_us > reserved_us))
 }
 
@@ -60,14 +65,19 @@ impl SettlementBudget {
         let account = read_account(&state.ignore_sums(), contract)?.unwrap_or_default();
         let check = AllowanceCheck {
             account_id: with_name_key(ACCOUNT_PREFIX, contract, |key| state.intern_key(key))?,
-            max_cpu_us: 1,
+            max_cpu_us: compute_reserved_us(environment.rules, &account.window).saturating_add(1),
         };
         let verdict = check.evaluate(&account.window, environment.slot);
         state.sums.borrow_mut().allowance_check = Some((check, verdict));
-        let has_allowance = verdict == Some(true);
+        let has_reserve = verdict == Some(true);
+        // Below the reserve, the outcome depends on the exact window.
+        let has_allowance = has_reserve || {
+            let window = read_account(state, contract)?.unwrap_or_default().window;
+            compute_usage(&window, environment.slot).is_ok_and(|usage| usage.available_us > 0)
+        };
         let default_fuel = (environment.rules.engine.draw_limits).map(|limits| limits.default_fuel);
         let sponsored_fuel = (read_draw_limit(state, contract)?.or(default_fuel))
-            .filter(|_| has_allowance)
+            .filter(|_| has_reserve)
             .unwrap_or(0);
         // One refill of the block's fuel covers this much, also after the capacity was lowered.
         let highest_fuel =

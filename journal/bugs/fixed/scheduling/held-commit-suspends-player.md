@@ -1,8 +1,8 @@
 # A commit that waited for an upgrade suspended its sender
 
-**Found by** a model that tested the hold before an activation, before its release.
+**Found by** the model that wrote the hold, before its release, from a tester's lead. Only the test below showed it; the tester's runs on real nodes did not.
 
-**Symptom.** A player sent heavy commits during a game's upgrade. Its heavy calls of other games then waited too.
+**Symptom.** After ten leaders had held a heavy commit back, its sender was suspended, which applies to its heavy calls of every game.
 
 **Cause.** Leaders booked each held run as lost time of its sender, who had not caused the hold.
 

@@ -1,8 +1,8 @@
 # One settlement could use up every block of a small budget
 
-**Found by** a model that tested the retries of protocol version 6, as a lead. A test at the smallest budget reproduced it. Real nodes at `--capacity 500` did not show it.
+**Found by** the model that wrote the retries, from a tester's lead. Only the test below showed it, at the smallest budget. Real nodes at `--capacity 500` did not show it.
 
-**Symptom.** Settlements with a small `max_fuel` read thousands of rows at their contract's cost. Each was the first entry of its block and left no room for transactions.
+**Symptom.** Settlements with a small `max_fuel` used a whole slot's fuel at their contract's cost. Each was the first entry of its block and left no room for transactions.
 
 **Cause.** A leader judged by `max_fuel` whether one settlement can pass half of a block. That bounds neither its fuel under version 6 nor its cold keys.
 

@@ -254,6 +254,15 @@ fn failed_tickets_stop_commits_at_their_limit_but_not_their_own_retries() {
 
 #[test]
 fn retries_leave_the_allowance_for_a_repair() {
+    check_reserve_for_repair(2);
+}
+
+#[test]
+fn first_attempts_leave_the_allowance_for_a_repair() {
+    check_reserve_for_repair(20);
+}
+
+fn check_reserve_for_repair(ticket_count: usize) {
     let mut chain = Chests::from_action(ENDLESS_LOOP).create_chain(Rules::LATEST);
     let (account, allowance_us) = (parse_name("chests"), 20_000);
     chain.run_system_action(
@@ -263,12 +272,12 @@ fn retries_leave_the_allowance_for_a_repair() {
             allowance_us,
         },
     );
-    chain.append_block(&sign_purchases(&chain, 2));
+    chain.append_block(&sign_purchases(&chain, ticket_count));
     for _ in 0..5 {
         chain.next_slot += 100;
         chain.append_settling_block(&[]);
     }
-    // The last retry can pass the reserve by its own 2 ms.
+    // The last attempt can pass the reserve by its own 2 ms.
     let available_us = crate::support::get_usage(&chain, "chests").available_us;
     assert!((7_900..=10_100).contains(&available_us), "{available_us}");
 }
