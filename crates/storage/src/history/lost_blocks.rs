@@ -46,7 +46,11 @@ impl HistoryStore {
             return Ok(None);
         };
         let end_height = self.get_catalog().get_local_heights().start;
-        let heights = (self.find_last_archived_height()?).map(|height| height + 1..end_height);
+        let heights = match self.find_last_archived_height()? {
+            Some(height) => Some(height + 1..end_height),
+            // An archive that has only a snapshot lacks every earlier block.
+            None => (self.find_last_restorable_height()?).map(|_| 0..end_height),
+        };
         let Some(heights) = heights.filter(|heights| !heights.is_empty()) else {
             return Ok(None);
         };

@@ -20,3 +20,6 @@ A snapshot that 0.4.0 abandoned counts as live if the archive has no block above
 **Tests.** `a_snapshot_above_the_last_pack_is_imported_or_named`, `a_snapshot_above_the_last_pack_counts_unless_release_0_4_0_has_abandoned_it` and
 `a_node_that_keeps_every_block_imports_past_lost_blocks`.
 Each failed without the fix, and the tester's script no longer shows the bug.
+
+A model that tested this fix found that `chain resume` recorded no lost blocks if the archive had that snapshot and no pack, so no node that keeps every block could
+import it afterwards. It now records them from block 0 on; `a_recovery_declares_the_blocks_before_the_snapshot_of_an_archive_without_packs` failed without that.

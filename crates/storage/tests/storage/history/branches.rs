@@ -688,3 +688,17 @@ fn the_record_of_a_filled_gap_explains_no_later_damage() {
         assert!(matches!(result, Err(LocalFault::Archive(_))), "{result:?}");
     }
 }
+
+#[test]
+fn a_recovery_declares_the_blocks_before_the_snapshot_of_an_archive_without_packs() {
+    let (objects, chain) = (Arc::<MemoryStore>::default(), create_chain(40));
+    let writer = create_late_writer(&objects, &chain[..=10], 10);
+    assert_eq!(writer.declare_lost_blocks(), Ok(None));
+    archive_snapshot(&writer, &chain[..=10]);
+    assert_eq!(writer.declare_lost_blocks(), Ok(Some(0..10)));
+    extend_history(&writer, &chain).unwrap();
+    archive_history(&writer).unwrap();
+    let reader = create_reader(&objects, &chain, 34);
+    link_packs(&reader, true).unwrap();
+    compare_with_chain(&reader, &chain).unwrap();
+}
