@@ -103,6 +103,8 @@ pub(crate) struct Conditions {
     pub region_index: usize,
     pub blocks_datagrams: bool,
     pub ignores_mesh_dials: bool,
+    /// The time after which a proxy closes each connection to the consensus port.
+    pub proxy_close_time: Option<Duration>,
     pub paused_until: Option<SystemTime>,
     /// A change breaks the machine's connections.
     pub reset_count: u64,

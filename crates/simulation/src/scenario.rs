@@ -69,6 +69,8 @@ pub enum Fault {
     BlockedLink { destination_index: usize },
     /// A dial to the machines' consensus port gets no answer. Their own dials do.
     UnansweredDials,
+    /// A proxy without a backend accepts such a dial, and closes it after this long.
+    ProxiedDials { close_ms: u64 },
     /// A [`Self::Partition`] of whoever leads the view after the last final block when it starts.
     IsolatedLeader,
     /// Mesh messages are dropped and relay connections fail at this rate.

@@ -7,6 +7,8 @@
 //!
 //! A dial to a wrong address or through a firewall gets no answer, and stays open for seconds. Either
 //! producer therefore starts no further dial once it has refused its peer, unless the open one is answered.
+//! A proxy without a backend answers and closes, so once handshakes keep failing, a pause of the same
+//! length follows each.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,10 +19,11 @@ use commonware_p2p::authenticated::lookup::Oracle;
 use commonware_p2p::{Address, AddressableManager, AddressableTrackedPeers};
 use commonware_runtime::Clock;
 use commonware_utils::ordered::Map;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
-use super::network_config::{DIAL_TIMEOUT, UNKNOWN_SOCKET};
+use super::network_config::{CONNECTION_COOLDOWN, DIAL_TIMEOUT, UNKNOWN_SOCKET};
 
 const DIAL_PERIOD: Duration = Duration::from_secs(1);
 /// Five round trips suffice for the peer to connect, so this covers round trips of 400 ms.
@@ -64,6 +67,8 @@ impl Refusals {
 #[derive(Clone, Default)]
 pub(super) struct WaitingPeers {
     contacts: Arc<Mutex<BTreeMap<PublicKey, Contact>>>,
+    /// Since when every handshake with each peer has failed.
+    failure_times: Arc<Mutex<BTreeMap<PublicKey, SystemTime>>>,
     change_signal: Arc<Notify>,
 }
 
@@ -72,27 +77,69 @@ pub(super) struct WaitingPeers {
 enum Contact {
     /// A handshake has ended at this time. A refusal soon afterwards stems from that connection.
     Handshake(SystemTime),
+    /// This producer's own handshake has failed, and its dials pause until this time.
+    FailedHandshake(SystemTime),
     /// Its dial was refused at this time. Its key is not authenticated, so the effect is short.
     RefusedDial(SystemTime),
 }
 
 impl Contact {
     fn is_waiting(self, now: SystemTime) -> bool {
-        matches!(self, Self::RefusedDial(time) if now < time + DIAL_TIMEOUT + SUSPENSION_PERIOD)
+        self.get_wait_end_time().is_some_and(|time| now < time)
+    }
+
+    fn get_wait_end_time(self) -> Option<SystemTime> {
+        match self {
+            Self::Handshake(_) => None,
+            Self::FailedHandshake(time) => Some(time),
+            Self::RefusedDial(time) => Some(time + DIAL_TIMEOUT + SUSPENSION_PERIOD),
+        }
     }
 }
 
 impl WaitingPeers {
     pub fn record_refused_dial(&self, peer: PublicKey, now: SystemTime) {
         let contact = self.contacts.lock().get(&peer).copied();
-        if !matches!(contact, Some(Contact::Handshake(time)) if now < time + DIAL_PERIOD) {
+        let is_late = match contact {
+            Some(Contact::Handshake(time)) => now < time + DIAL_PERIOD,
+            Some(Contact::FailedHandshake(time)) => now < time,
+            _ => false,
+        };
+        if !is_late {
             self.record_contact(peer, Contact::RefusedDial(now), now);
         }
     }
 
-    /// Records that a handshake with `peer` has ended, so that dials to it may start again.
+    /// Records that a handshake with `peer` has succeeded, so that dials to it may start again.
     pub fn record_handshake(&self, peer: PublicKey, now: SystemTime) {
+        self.failure_times.lock().remove(&peer);
         self.record_contact(peer, Contact::Handshake(now), now);
+    }
+
+    /// Records that this producer's handshake with `peer` has failed after `duration`.
+    pub fn record_failed_handshake(&self, peer: PublicKey, duration: Duration, now: SystemTime) {
+        let first_time = *self
+            .failure_times
+            .lock()
+            .entry(peer.clone())
+            .or_insert(now - duration);
+        // A shorter one ends before the network would dial again. Crossed dials get two suspensions first.
+        if duration <= CONNECTION_COOLDOWN
+            || now < first_time + 2 * (DIAL_PERIOD + SUSPENSION_PERIOD)
+        {
+            return self.record_contact(peer, Contact::Handshake(now), now);
+        }
+        (self.contacts.lock()).insert(peer, Contact::FailedHandshake(now + duration));
+        self.change_signal.notify_one();
+    }
+
+    /// Returns when the next wait ends.
+    fn find_wait_end_time(&self, now: SystemTime) -> Option<SystemTime> {
+        let contacts = self.contacts.lock();
+        let times = contacts
+            .values()
+            .filter_map(|contact| contact.get_wait_end_time());
+        times.filter(|time| now < *time).min()
     }
 
     fn record_contact(&self, peer: PublicKey, contact: Contact, now: SystemTime) {
@@ -121,6 +168,7 @@ pub(super) async fn schedule_dials(
 ) {
     let (mut is_suspended, mut period_start_time) = (false, clock.current());
     for set_index in 0.. {
+        let start_time = clock.current();
         let (mut dialled_peers, mut inbound_peers) = (Vec::new(), Vec::new());
         for (key, address) in peer_sets.borrow_and_update().iter().cloned() {
             let is_peer_suspended = is_suspended || refusals.is_suspended(&key, clock.current());
@@ -148,6 +196,8 @@ pub(super) async fn schedule_dials(
         } else {
             DIAL_PERIOD
         };
+        let wait_end =
+            (waiting_peers.find_wait_end_time(start_time)).map(|time| clock.sleep_until(time));
         is_suspended = tokio::select! {
             biased;
             result = peer_sets.changed() => match result {
@@ -156,6 +206,7 @@ pub(super) async fn schedule_dials(
             },
             () = clock.sleep_until(period_start_time + period) => !is_suspended,
             () = waiting_peers.change_signal.notified() => continue,
+            Some(()) = OptionFuture::from(wait_end) => continue,
         };
         period_start_time = clock.current();
     }

@@ -29,6 +29,8 @@ pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Limits a whole dial, from the resolution of its address to the end of its handshake.
 pub(super) const DIAL_TIMEOUT: Duration = CONNECT_TIMEOUT.saturating_mul(2);
+/// The least time between the starts of two connections with one peer.
+pub(super) const CONNECTION_COOLDOWN: Duration = Duration::from_millis(200);
 /// The largest producer set. Each channel's mailbox holds this many bursts.
 const MAX_PEERS: usize = 128;
 /// Stands in where the network requires an address that it neither dials nor checks.
@@ -69,7 +71,7 @@ pub(super) fn create_network_config(
         // Each side needs up to two round trips.
         handshake_timeout: 2 * CONNECT_TIMEOUT,
         dial_timeout: DIAL_TIMEOUT,
-        peer_connection_cooldown: Duration::from_millis(200),
+        peer_connection_cooldown: CONNECTION_COOLDOWN,
         max_concurrent_handshakes: NZU32!(512),
         // All producers of a devnet share one address.
         allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(512)),

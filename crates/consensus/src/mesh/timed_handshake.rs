@@ -65,13 +65,16 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for TimedHandshake<U> {
         let dialing = (self.inner).dial(context, namespace, max_bytes, peer.clone(), stream, sink);
         let result = dialing.await;
         let now = (self.read_clock)();
-        self.waiting_peers.record_handshake(peer.clone(), now);
         let duration = now.duration_since(start_time).unwrap_or_default();
         match result {
             Ok(_) => {
+                self.waiting_peers.record_handshake(peer.clone(), now);
                 (self.status).record_handshake(connection.get_or_init(|| peer.clone()), duration)
             }
-            Err(_) => self.refusals.record_refusal(peer.clone(), duration, now),
+            Err(_) => {
+                (self.waiting_peers).record_failed_handshake(peer.clone(), duration, now);
+                self.refusals.record_refusal(peer.clone(), duration, now)
+            }
         }
         Ok(self.key_check.wrap_connection(peer, result?))
     }

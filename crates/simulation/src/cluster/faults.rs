@@ -229,6 +229,9 @@ fn update_conditions(machine: &Machine, scheduled: &ScheduledFault, is_active: b
         Fault::PacketLoss { ppm } => conditions.packet_loss_ppm = if is_active { ppm } else { 0 },
         Fault::BlockedDatagrams => conditions.blocks_datagrams = is_active,
         Fault::UnansweredDials => conditions.ignores_mesh_dials = is_active,
+        Fault::ProxiedDials { close_ms } => {
+            conditions.proxy_close_time = is_active.then(|| Duration::from_millis(close_ms))
+        }
         Fault::ConnectionReset => conditions.reset_count += 1,
         Fault::ClockJump { offset_ms } => {
             conditions.clock_offset_ms = if is_active {

@@ -248,6 +248,14 @@ impl Network for ProcessContext {
             server_sink,
             server_stream,
         );
+        let close_time = server.conditions.lock().proxy_close_time;
+        if let Some(duration) = close_time.filter(|_| address.port() == MESH_PORT) {
+            server.clock.child("proxy").spawn(move |clock| async move {
+                clock.sleep(duration).await;
+                drop(connection);
+            });
+            return Ok((client_sink, client_stream));
+        }
         binding
             .connections
             .send(connection)

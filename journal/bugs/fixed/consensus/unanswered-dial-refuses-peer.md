@@ -11,6 +11,9 @@
 **What failed.** The first version also reacted to a refusal just after a handshake. Two producers whose dials had crossed then both stopped dialling, one of them by its schedule, and a simulated producer joined after 3.5 s.
 Cancelling the open dial would save up to 3 s, but the refused key is not authenticated, so anyone could cancel dials.
 
-**Cost.** Such a producer joins up to 3 s later than one whose old address refuses connections.
+A tester then put a proxy without a backend at the old address, which accepts and closes after 3 s. Each failed handshake ended the wait, and the chain halted for over 79 s. Once handshakes have failed for 6 s,
+a pause of the same length now follows each. Pausing from the first failure kept two producers with crossed dials apart for over 5 s.
 
-**Test.** `progress::restarted_producer_whose_port_drops_connections_completes_the_quorum`, which failed without the fix.
+**Cost.** Such a producer joins up to 3 s later than one whose old address refuses connections, and up to 9 s later behind a proxy.
+
+**Test.** `progress::restarted_producer_whose_port_drops_connections_completes_the_quorum` and the test with a proxy beside it. Each failed without its fix.
