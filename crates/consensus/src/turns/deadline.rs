@@ -45,8 +45,12 @@ struct ViewRecord {
     has_beacon: bool,
     /// Whether this producer makes no block for the view, or has refused the leader's.
     is_refused: bool,
+    /// The producers that have declined the view while they were to lead it. A substitute can follow one.
+    declining_indexes: BTreeSet<usize>,
     /// Whether the leader has streamed a body that its header does not commit to.
     has_wrong_body: bool,
+    /// Whether this producer leads, and its build has stalled while its disk has not.
+    is_build_stuck: bool,
     /// Whether the block is this producer's own, and too small.
     is_block_small: bool,
 }
@@ -171,7 +175,8 @@ impl TurnMonitor {
             return Some(SkipReason::Timeout);
         }
         let is_awaiting_leader = !(record.has_proposal && record.has_block);
-        if !is_awaiting_leader && record.notarization_time.is_some() && !record.is_refused {
+        let is_refused = self.is_refused(turn.view);
+        if !is_awaiting_leader && record.notarization_time.is_some() && !is_refused {
             return None;
         }
         if self.is_rotation_lost() && turn.age < SLOT {
@@ -199,19 +204,23 @@ impl TurnMonitor {
         let may_be_stalled = is_long && self.liveness.get_availability(turn.leader).is_none();
         // With more than `f`, which no faulty producers can claim, a nullification waits for one too.
         let stalled_indexes = (0..self.producer_count).filter(|&index| is_stalled(index));
-        let is_stall_decisive = stalled_indexes.count() <= self.fault_bound;
+        let are_stalls_few = stalled_indexes.count() <= self.fault_bound;
         // Only an earlier block counts, so no draw of this view can make a voter lag.
         let is_lagging = |index| self.liveness.lacks_block_before(index, turn.view);
         let delayed_indexes = (0..self.producer_count).filter(|&index| {
             !has_nullified(index) && (is_silent(index) || is_stalled(index) || is_lagging(index))
         });
         let is_lag_decisive = delayed_indexes.count() <= self.fault_bound;
+        // A disk that the quorum needs has synced a vote in the last view, so it is only slow.
+        let is_hung = |index| {
+            is_stalled(index) && (is_lag_decisive || self.liveness.has_lasting_stall(index))
+        };
         // One that abstains or lags can vote later, so it counts only against a view that is in doubt.
         let is_unready = |index| is_abstaining(index) || is_lagging(index) && is_lag_decisive;
         let absent_indexes = (0..self.producer_count).filter(|&index| {
             is_silent(index)
                 || has_nullified(index)
-                || is_stalled(index) && is_stall_decisive
+                || is_hung(index) && are_stalls_few
                 || is_unready(index) && !record.nullify_times.is_empty()
         });
         if is_awaiting_leader && (is_leader_silent || is_start_overdue) {
@@ -221,9 +230,10 @@ impl TurnMonitor {
             })
         } else if turn.skip_reason.is_some() {
             turn.skip_reason
-        } else if record.is_refused
+        } else if is_refused
             || is_awaiting_leader
-                && (is_stalled(turn.leader)
+                && (is_hung(turn.leader)
+                    || is_long && record.is_build_stuck
                     || may_be_stalled
                     || is_abstaining(turn.leader)
                     || has_nullified(turn.leader))
@@ -232,6 +242,13 @@ impl TurnMonitor {
         } else {
             (absent_indexes.count() > self.fault_bound).then_some(SkipReason::PeerVotes)
         }
+    }
+
+    /// Returns whether the leader of `view` has declined it, or this producer has refused its block.
+    fn is_refused(&self, view: u64) -> bool {
+        (self.views.get(&view)).is_some_and(|record| {
+            record.is_refused || record.declining_indexes.contains(&self.get_leader(view))
+        })
     }
 
     /// It applies the leader's timeout, so that a fault of this producer's link ends no view.
@@ -301,6 +318,7 @@ impl TurnMonitor {
         if let Some(turn) = self.turn.take().filter(|turn| !turn.has_lost_quorum) {
             self.rate_turn(&turn, now);
         }
+        self.liveness.record_view_entry();
         self.views.retain(|&other, _| other + VIEW_WINDOW >= view);
         self.views.entry(view).or_default().leader = Some(leader);
         self.turn = Some(Turn {
@@ -322,7 +340,7 @@ impl TurnMonitor {
     }
 
     fn predict_skip_reason(&self, view: u64) -> Option<SkipReason> {
-        let is_declined = (self.views.get(&view)).is_some_and(|record| record.is_refused);
+        let is_declined = self.is_refused(view);
         let is_reachable = |index| !self.liveness.is_silent(index);
         // Of several adjacent leaders, one returns in each rotation.
         let is_returning = || self.can_return(view) && !self.can_return(view.saturating_sub(1));
@@ -385,7 +403,7 @@ impl TurnMonitor {
         let views =
             (self.turn.iter()).flat_map(|turn| turn.view + 1..=turn.view + SKIP_NOTICE_VIEW_COUNT);
         views
-            .filter(|view| self.views.get(view).is_none_or(|record| !record.is_refused))
+            .filter(|view| !self.is_refused(*view))
             .filter(|view| self.predict_skip_reason(*view).is_some())
             .map(|view| (view, self.get_leader(view)))
             .collect()
@@ -416,7 +434,7 @@ impl TurnMonitor {
     /// Records that the producer `index` makes no block for `view`, if it leads that one.
     pub fn record_decline(&mut self, index: usize, view: u64) {
         if self.get_leader(view) == index {
-            self.record_verdict(view, false);
+            self.update_record(view, |record| record.declining_indexes.extend([index]));
         }
     }
 
@@ -451,6 +469,11 @@ impl TurnMonitor {
     /// Records that the complete block of `view` has arrived.
     pub fn record_block(&mut self, view: u64) {
         self.update_record(view, |record| record.has_block = true);
+    }
+
+    /// Records whether this producer's build for `view` has stalled. It can then vote to nullify.
+    pub fn set_build_stuck(&mut self, view: u64, is_stuck: bool) {
+        self.update_record(view, |record| record.is_build_stuck = is_stuck);
     }
 
     pub fn record_wrong_body(&mut self, view: u64) {
@@ -540,6 +563,12 @@ impl TurnMonitor {
             false => duration,
         };
         if delay > COSTLY_VIEW_DURATION || record.is_block_small {
+            // The voters stop counting when they give the view up, which a stalled leader does not see.
+            // Its own backoff must not outlast theirs, or it declines the turns that they return to it.
+            let delay = match turn.leader == self.liveness.own_index {
+                true => delay.min(SLOT),
+                false => delay,
+            };
             (self.reputation).record_failure(
                 turn.leader,
                 turn.view,
@@ -549,7 +578,10 @@ impl TurnMonitor {
         } else if is_notarized {
             self.reputation.record_success(turn.leader);
         }
-        self.reputation.record_duration(turn.leader, duration);
+        // A skip says nothing about how long a turn takes. Counting it would make the next ones late too.
+        if turn.skip_reason.is_none() {
+            self.reputation.record_duration(turn.leader, duration);
+        }
         if let Some(index) = self.find_replaced_leader(turn.view) {
             self.reputation.record_duration(index, Duration::ZERO);
         }

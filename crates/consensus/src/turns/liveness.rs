@@ -30,6 +30,8 @@ struct Peer {
     availability: Option<Availability>,
     /// A view whose block it has lacked for long, by its last status.
     missing_view: Option<u64>,
+    /// The views that have begun since its last status that was not [`Availability::Stalled`].
+    stalled_view_count: u8,
     /// The heartbeats since its last status.
     heartbeat_count: u8,
 }
@@ -75,6 +77,20 @@ impl Liveness {
         let peer = &mut self.peers[index];
         (peer.availability, peer.status_age) = (Some(availability), Duration::ZERO);
         peer.heartbeat_count = 0;
+        if availability != Availability::Stalled {
+            peer.stalled_view_count = 0;
+        }
+    }
+
+    pub(super) fn record_view_entry(&mut self) {
+        for peer in &mut self.peers {
+            peer.stalled_view_count = peer.stalled_view_count.saturating_add(1);
+        }
+    }
+
+    /// Returns whether `index` has reported nothing but a stall since before the previous view.
+    pub(super) fn has_lasting_stall(&self, index: usize) -> bool {
+        self.peers[index].stalled_view_count >= 2
     }
 
     pub fn record_missing_view(&mut self, index: usize, missing_view: Option<u64>) {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use meterchain_types::timing::SLOT;
+use meterchain_types::timing::{COSTLY_VIEW_DURATION, SLOT};
 
 /// Each consecutive failed turn doubles the rotations until the next attempt, up to this many.
 const MAX_BACKOFF_ROTATIONS: u64 = 32;
@@ -188,6 +188,13 @@ impl Reputation {
         let find_reason = |index: usize| match &self.records[index] {
             _ if !is_reachable(index) => None,
             _ if self.is_late_voter(index) => Some(SkipReason::LateVotes),
+            // Its turn was late only because the network as a whole had slowed down.
+            record
+                if record.was_only_late
+                    && record.duration <= self.usual_duration + COSTLY_VIEW_DURATION =>
+            {
+                None
+            }
             record => (view < record.retry_view).then_some(SkipReason::FailedTurns),
         };
         let get_severity = |index: usize| {

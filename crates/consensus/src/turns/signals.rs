@@ -37,9 +37,13 @@ pub(crate) async fn send_statuses(
             let build_step = application
                 .get_build_step()
                 .filter(|_| is_building && disk_operation.is_none());
+            let is_build_stuck = build.poll_stall(build_step);
+            if let Some((view, _)) = view {
+                turns.update(|monitor, _| monitor.set_build_stuck(view, is_build_stuck));
+            }
             let is_stalled = journal.poll_stall(turns.get_engine_operation())
                 | disk.poll_stall(disk_operation)
-                | build.poll_stall(build_step);
+                | is_build_stuck;
             let availability = match view {
                 None => Availability::NotVoting,
                 Some(_) if is_stalled => Availability::Stalled,

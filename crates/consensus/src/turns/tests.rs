@@ -592,3 +592,33 @@ fn notarized_view_whose_stream_has_another_body_ends_after_two_slots() {
     fixture.monitor.record_wrong_body(fixture.view);
     assert_eq!(fixture.wait_for_expiry(), (1_000, SkipReason::Declined));
 }
+
+#[test]
+fn stalled_voter_that_the_quorum_needs_gets_its_time_unless_views_have_ended_without_it() {
+    for (view_count, expected) in [(0, SkipReason::Timeout), (2, SkipReason::PeerVotes)] {
+        let mut fixture = Fixture::new();
+        fixture.silent_indexes = Vec::from_iter(10..16);
+        fixture.set_availability(16..17, Availability::Stalled);
+        (0..view_count).for_each(|_| fixture.finalize_view(&[]));
+        assert_eq!(fixture.wait_for_expiry().1, expected);
+    }
+}
+
+#[test]
+fn substitute_does_not_inherit_the_decline_of_the_leader_that_it_replaces() {
+    let mut fixture = Fixture::new();
+    fixture.monitor.record_decline(1, fixture.view + 1);
+    fixture.set_substitutes(1..2);
+    fixture.silent_indexes = vec![1];
+    fixture.finalize_view(&[]);
+    assert_eq!(fixture.monitor.find_expiry(), None);
+}
+
+#[test]
+fn leader_gives_its_own_view_up_once_its_build_is_stuck() {
+    let mut fixture = Fixture::new();
+    (0..OWN_INDEX).for_each(|_| fixture.finalize_view(&[]));
+    fixture.silent_indexes = Vec::from_iter(0..6);
+    fixture.monitor.set_build_stuck(fixture.view, true);
+    assert_eq!(fixture.wait_for_expiry(), (1_000, SkipReason::Declined));
+}

@@ -79,13 +79,51 @@ fn split_view_waits_for_no_impaired_producer_in_further_seeds() {
 
 #[test]
 fn restarted_producer_whose_port_drops_connections_completes_the_quorum() {
+    check_unreachable_producer(Fault::UnansweredDials);
+}
+
+#[test]
+fn restarted_producer_whose_address_has_a_proxy_without_a_backend_completes_the_quorum() {
+    for close_ms in [400, 3_000] {
+        check_unreachable_producer(Fault::ProxiedDials { close_ms });
+    }
+}
+
+fn check_unreachable_producer(fault: Fault) {
     (1..4_usize).into_par_iter().for_each(|index| {
         let mut scenario = Scenario::new(1, 4, 30_000);
         scenario.add_fault(3_000, 27_000, [0], Fault::Crash(DiskFault::Kill));
-        scenario.add_fault(4_000, 26_000, [index], Fault::UnansweredDials);
+        scenario.add_fault(4_000, 26_000, [index], fault);
         scenario.add_fault(5_000, 2_000, [index], Fault::Crash(DiskFault::Kill));
         let blocks = run_checked(&scenario).producers;
         let is_resumed = (blocks.iter()).any(|(time_ms, _)| (7_000..20_000).contains(time_ms));
         assert!(is_resumed, "index={index}: {blocks:?}");
+    });
+}
+
+#[test]
+fn slow_disk_beside_f_dead_producers_pauses_finality_for_no_timeout() {
+    [1_200, 3_000].into_par_iter().for_each(|sync_ms| {
+        let mut scenario = Scenario::new(1, 13, 100_000);
+        scenario.add_fault(3_000, 97_000, 9..13, Fault::Crash(DiskFault::Kill));
+        scenario.add_fault(15_000, 85_000, [8], Fault::SlowDisk { sync_ms });
+        let blocks = run_checked(&scenario).producers;
+        let gap_ms = blocks.windows(2).map(|pair| pair[1].0 - pair[0].0).max();
+        assert!(
+            gap_ms <= Some(10 * sync_ms + 8_000),
+            "gap_ms={gap_ms:?}, sync_ms={sync_ms}"
+        );
+    });
+}
+
+/// In one of the runs, the sync of 8 s falls in the machine's own turn.
+#[test]
+fn producer_leads_the_turns_that_are_returned_to_it_after_one_long_sync() {
+    (0..4_usize).into_par_iter().for_each(|index| {
+        let mut scenario = Scenario::new(1, 4, 60_000);
+        scenario.add_fault(5_100, 450, [index], Fault::SlowDisk { sync_ms: 8_000 });
+        // Each of the three other producers counts a return.
+        let count = run_checked(&scenario).get_count("skipped_turn.returning");
+        assert!(count <= 8, "index={index}, count={count}");
     });
 }
