@@ -20,7 +20,7 @@ const MAX_ROUND_COUNT: u32 = 64;
 const MAX_PROBE_TIME: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause is at least this many times the probe's CPU time.
-const PAUSE_FACTOR: u32 = 200;
+const PAUSE_FACTOR: u32 = 50;
 /// The median of this many reads is the disk's time, unless the oldest is older than the lifetime.
 const READ_COUNT: usize = 16;
 const READ_LIFETIME: Duration = Duration::from_secs(60);

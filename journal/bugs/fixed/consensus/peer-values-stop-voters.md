@@ -26,4 +26,4 @@ to 3 s would make a producer behind a longer queue report its blocks as fresher 
 
 **Tests.** In `byzantine_producers`, `chunks_that_exceed_a_message_stop_no_node` and the two `extreme_values_in_…` tests failed without the fixes, each with one of the symptoms. They generate every field of every
 message kind from its Borsh layout, so they cover later fields too. `links::tests`, `turns::tests` and `block_sync::tests` have the relatives. Extreme reports to the leader's capacity model and
-extreme datagram headers found nothing. The fuzz targets are `decode_mesh_message` and `receive_datagrams`.
+extreme datagram headers found nothing. The fuzz targets are `decode_mesh_message` and `receive_datagrams`, which found nothing in four minutes each.

@@ -11,6 +11,6 @@ Without that exception, replacing the key of a chain's only producer would halt 
 
 **What remains.** A record of 0.5.0 belongs to the first key that 0.6.0 runs with. A retired disk that gets its own successor's key looks like the documented replacement, so `f + 1` such disks are an undetectable rollback.
 
-**Cost.** One sync when the key or the name changes.
+**Cost.** One sync when the key or the name changes. A sole producer that changes its name and its key in one epoch needs `chain resume`.
 
-**Test.** `damaged_files::disk_of_a_standby_is_lost_under_a_producers_key` and `disk_stays_intact_under_the_key_that_replaces_its_producers`.
+**Test.** `damaged_files::disk_of_a_standby_is_lost_under_a_producers_key`, which failed with the fix disabled, and `disk_stays_intact_under_the_key_that_replaces_its_producers`.

@@ -22,6 +22,8 @@ Four throttled producers then measured 0.6 to 2.6 µs a load, and the flips expi
 
 **What remains.** A machine that slows down after its last probe, or a slow disk without nine blocking reads in the last minute, is found out by the draw itself. The cgroup's quota was tested only by parsing its file.
 
-**Cost.** A thread with 2 MiB and at most 0.5% of a core on each producer, two small messages a second from a slow one, and battles of over 15,981 rounds. On a slow or overloaded machine, large reservations wait and can expire.
+**Cost.** A thread with 2 MiB and at most 2% of a core on each producer, two small messages a second from a slow one, and battles of over 15,981 rounds. On a slow or overloaded machine, large reservations wait and can expire.
+A tester's four loaded one-core producers on a shared host measured 28 to 54 ns a load, and held battles of 15,000 rounds back for up to 14 s, of which 4 of 40 expired. Those take 11 ms, but a leader knows only
+their reservation. The pause after a slow probe was then cut to a quarter, which was not measured again.
 
-**Tests.** `draws::producers_that_are_too_slow_for_a_reservation_do_not_draw` and the last two tests of `contract_draw_limit`. `speed_probe::tests` covers the measurement.
+**Tests.** `draws::producers_that_are_too_slow_for_a_reservation_do_not_draw` and the last two tests of `contract_draw_limit` failed with the fixes disabled. `speed_probe::tests` covers the measurement.
