@@ -31,6 +31,9 @@ Under D, a distant voter got the same chunk three times, probably because the se
 
 E first sent each shard of a probe by itself, and its rows are from that version. That changed every simulation's random draws, and two fault tests with little margin failed. The emulated links now space a batch's datagrams instead, as real ones do.
 
+Pacing was tried later: large messages left at four times the rate that the last second had proven, at least 1 Mbit/s, with a burst of 200 ms. 2 of 24 seeds still cancelled a draw after the fall, against about one in eight
+without it, so it was not kept. Why those two failed was not traced.
+
 **Why the rest stays.** Pacing needs a rate. A sender that has measured a fast link cannot know that it has slowed down until a burst is late, and a slow start for each burst would cost every block several round trips.
 A shaper that lets 3 KB pass at once would hide from the probe in the same way; that was not run. After the first late burst, the probes fail and the path stays on TCP.
 [The guarantee](../../../docs/reference/guarantees.md#what-a-draw-withstands) assumes that no queue holds packets for over 0.3 s. A deferred draw does not depend on that.

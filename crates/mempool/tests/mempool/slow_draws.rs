@@ -201,3 +201,30 @@ fn group_that_proves_its_actions_with_cheap_calls_gets_no_larger_share() {
     let stall_count = stalls.iter().filter(|is_stall| **is_stall).count();
     assert!((4..=6).contains(&stall_count), "{stall_count}");
 }
+
+#[test]
+#[should_panic(expected = "is held back")]
+fn known_issue_stalls_of_other_contracts_hold_back_no_large_reservation() {
+    let mut node = create_slow_node(Rules::LATEST, 0);
+    let guard = use_slowest_code(&mut node);
+    node.arrival_ms = 1;
+    let sign_draw = |node: &TestNode, index| {
+        node.sign_modified(index, |body| {
+            body.contract = get_player_name(index);
+            (body.action, body.max_cpu_us) = ("limit_draw".parse().unwrap(), 200_000);
+            body.expiry_slot = node.final_state.header.slot + 2;
+        })
+    };
+    for index in 1..8 {
+        let call = sign_draw(&node, index);
+        node.produce_block_with(&[call]);
+    }
+    drop(guard);
+    let call = sign_draw(&node, 0);
+    let (block, _) = node.produce_block_with(&[call]);
+    assert_eq!(
+        block.entries.len(),
+        1,
+        "a contract without a stall is held back"
+    );
+}

@@ -211,3 +211,20 @@ fn producers_that_are_too_slow_for_a_reservation_do_not_draw() {
         assert!(check_draws(&scenario) >= FLIP_COUNT);
     });
 }
+
+/// Machine 0 has the rows in memory, and the others read them at the minimum disk's speed.
+#[test]
+#[should_panic(expected = "missed slots")]
+fn known_issue_rows_that_only_the_leader_has_cached_cost_under_a_twentieth_of_the_slots() {
+    let mut scenario = create_scenario(&[], &[PLAIN_FLIP], 2_000);
+    for start_ms in (3_020..scenario.duration_ms).step_by(500) {
+        scenario.add_fault(start_ms, 1, [0], Reaction(LosingPath::with_reads(8_000)));
+    }
+    let slow_reads = SlowReads { read_us: 200 };
+    scenario.add_fault(0, scenario.duration_ms, 1..4, slow_reads);
+    let missed_count = run_checked(&scenario).get_count("chain.missed_slots");
+    assert!(
+        missed_count <= scenario.duration_ms / 500 / 20,
+        "{missed_count} missed slots"
+    );
+}

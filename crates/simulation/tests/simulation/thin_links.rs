@@ -147,3 +147,27 @@ fn backlog_drains_on_links_that_are_both_thin_and_long() {
     // The pause itself takes 8 slots.
     assert!(missed_count <= 14, "{missed_count} missed slots");
 }
+
+/// The three copies of its block take 7 s.
+#[test]
+#[should_panic(expected = "missed slots")]
+fn known_issue_one_large_call_delays_only_its_own_block_at_2_mbit() {
+    let mut scenario = Scenario {
+        follower_count: 1,
+        ..Scenario::new(1, 4, 60_000)
+    };
+    let link = Fault::SlowLink {
+        kbit_per_second: 2_000,
+    };
+    scenario.add_fault(0, 60_000, 0..4, link);
+    scenario.add_fault(
+        5_000,
+        1,
+        [4],
+        Fault::LargeCall {
+            byte_count: 560_000,
+        },
+    );
+    let missed_count = run_checked(&scenario).get_count("chain.missed_slots");
+    assert!(missed_count <= 20, "{missed_count} missed slots");
+}
