@@ -1,6 +1,6 @@
 # One player's long keys raise the charge for another's key
 
-Status: fixed for the tables that need no order, and a [stated limit](../../../../docs/reference/limits.md) for the others.
+Status: fixed for the tables that need no order, and [open](../../open/other-keys-raise-charge-for-long-key.md) for the others.
 
 **Found by** a tester of accounts and rights.
 
