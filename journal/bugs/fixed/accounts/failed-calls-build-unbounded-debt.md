@@ -26,3 +26,6 @@ stops them. If the debt takes the suggested limit above the allowance, the sugge
 microseconds. A program with a fixed low limit gets `unpaid_charges` on version 5 while its account has a large debt.
 
 **Tests.** The four of `crates/chain/tests/chain/debts.rs`. Each failed without the fix.
+
+**A regression of the fix.** A model that tested it found that calls which were admitted before the debt arose stayed pending on version 5, and that their bills blocked
+`remove-key`. The mempool now sets them aside, as after a ban. `calls_that_a_new_debt_holds_back_release_their_bills_under_version_5` failed without that.

@@ -22,3 +22,6 @@ why its run ended. So the rule decides before the run that the change succeeds, 
 **Tests.** `revocation_needs_no_allowance_and_works_once`, `rejections_of_one_key_throttle_neither_other_keys_nor_a_removal`,
 `backlog_of_a_sender_does_not_hold_back_the_removal_of_its_key` and `link_that_cannot_be_redeemed_replaces_no_key` each failed without the fix.
 `change_that_would_fail_or_adds_a_key_needs_an_allowance` bounds the exemption.
+
+**Two follow-ups.** The TypeScript client refused a revocation by itself, so it now asks a node; its test failed first. A model that tested the fix found that the
+command's check failed for a banned account, so it simulates the operator's own change instead. The test has that case, which was not seen failing.

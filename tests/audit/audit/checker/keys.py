@@ -108,7 +108,9 @@ class KeyModel:
             new, is_redemption = Authority(keys, old.threshold), False
         elif transaction.action == "set_keys" and reader.read_name() == transaction.sender:
             new = read_authority(reader)
-            is_redemption = any(key.session and key.session[0] == RECOVERY_SCOPE for key in old.keys)
+            is_redemption = any(
+                key.session and key.session[0] == RECOVERY_SCOPE for key in old.keys
+            )
         else:
             return rejection
         has_signers = sum(not key.session for key in new.keys) >= new.threshold
