@@ -176,11 +176,15 @@ fn longest_battle_fits_the_cpu_limit_and_needs_a_higher_draw_limit() {
     let receipt = chain.send_call(SENDER, battle::call(BOB, MAX_ROUND_COUNT));
     assert_eq!(receipt.error_code.as_deref(), Some("draw_limit_exceeded"));
     chain.set_draw_limit(320_300_000);
+    // No draw limit allows a reservation above 256 million fuel.
+    let longest_round_count = 15_981;
+    let receipt = chain.send_call(SENDER, battle::call(BOB, longest_round_count + 1));
+    assert_eq!(receipt.error_code.as_deref(), Some("draw_limit_exceeded"));
     chain
         .script_times_us([100, 130])
         .script_cpu_readings_us([5, 25]);
     let result = chain
-        .send_call(SENDER, battle::call(BOB, MAX_ROUND_COUNT))
+        .send_call(SENDER, battle::call(BOB, longest_round_count))
         .unwrap();
     assert_eq!((result.duration_us, result.cpu_us), (30, 20));
     let receipt = chain.send_call(SENDER, battle::call(BOB, MAX_ROUND_COUNT + 1));

@@ -34,6 +34,18 @@ fn whole_network_recovers_from_backups() {
     import_blocks("p3", "first.blocks second.blocks");
     devnet.run_verb("start p3");
     devnet.wait_for_height("p3", devnet.get_height("p0"));
+    // A producer that starts after a quorum misses a turn, which the state records.
+    let dump_state = |node_name: &str| {
+        let command = format!("state dump --url {}", devnet.get_url(node_name));
+        let mut entries = devnet
+            .run_command(&command)
+            .expect_success()
+            .parse_json_lines();
+        let prefix = hex::encode([meterchain_types::state_key::MISSED_TURNS_PREFIX]);
+        entries.retain(|entry| !entry["key"].as_str().unwrap().starts_with(&prefix));
+        entries
+    };
+    let backup_entries = dump_state("p3");
     devnet.run_verb("kill p0");
     devnet.open_packs("p3", 10);
 
@@ -59,10 +71,12 @@ fn whole_network_recovers_from_backups() {
     for result in devnet.submit_signed("p2", &signed, "?wait=final") {
         assert!(result["receipt"]["height"].as_u64().unwrap() <= backup_height);
     }
-    assert_eq!(
-        devnet.get_json("p0", "/v1/status")["state_root"],
-        backup_root
-    );
+    let get_block = |height| devnet.get_json("p0", &format!("/v1/blocks/{height}"));
+    assert_eq!(get_block(backup_height)["state_root"], backup_root);
+    for height in backup_height + 1..=devnet.get_height("p0") {
+        assert_eq!(get_block(height)["transaction_count"], 0);
+    }
+    assert_eq!(dump_state("p0"), backup_entries);
     devnet.open_packs("f0", 10);
     assert_eq!(
         devnet.run_json("verify --devnet net --timeout 180")["transaction_count"],
