@@ -230,7 +230,7 @@ test("a key does not count as saved after a refused download, or with another ke
   const { page } = await startGuest();
   await page.evaluate("void (HTMLAnchorElement.prototype.click = () => (window.hasDownloaded = true))");
   await clickButton(page, "Save the key");
-  await page.waitForFunction("window.hasDownloaded");
+  await expect.poll(() => page.evaluate("window.hasDownloaded")).toBe(true);
   await page.reload();
   await getField(page, "Player").waitFor();
   expect(await page.getByRole("region", { name: "Account key" }).count()).toBe(1);
