@@ -29,12 +29,21 @@ struct Arguments {
     /// Makes the processor of every fifth producer this many times slower.
     #[arg(long)]
     slow_factor: Option<u32>,
+    /// Gives the last producer of each region this percentage of its time, such as `65,65,65,40`.
+    #[arg(long, value_delimiter = ',')]
+    available_percents: Vec<u64>,
+    /// Adds this time to each sync, except on the first producer of each region, which then gets the calls.
+    #[arg(long)]
+    sync_ms: Option<u64>,
     /// Pauses half of the producers for this long.
     #[arg(long)]
     pause_ms: Option<u64>,
-    /// Cuts off this region for half of the run.
+    /// Cuts off this region.
     #[arg(long)]
     lost_region: Option<usize>,
+    /// How long it is cut off.
+    #[arg(long, default_value_t = 12_000)]
+    outage_ms: u64,
     /// Selects log events, such as `meterchain_node=debug`.
     #[arg(long, default_value = "off")]
     log: Targets,
@@ -58,12 +67,22 @@ fn main() -> Result<(), String> {
         let indexes = (0..producer_count).step_by(5);
         scenario.add_fault(0, duration_ms, indexes, Fault::SlowCpu { factor });
     }
+    for (region_index, percent) in arguments.available_percents.into_iter().enumerate() {
+        let machine_index = scenario.list_region_machines(region_index).pop();
+        scenario.add_stalls(machine_index.ok_or("a region has no producer")?, percent);
+    }
+    if let Some(sync_ms) = arguments.sync_ms {
+        for region_index in 0..scenario.topology.region_count {
+            let indexes = scenario.list_region_machines(region_index).into_iter();
+            scenario.add_fault(0, duration_ms, indexes.skip(1), Fault::SlowDisk { sync_ms });
+        }
+    }
     if let Some(pause_ms) = arguments.pause_ms {
         let indexes = (0..producer_count).step_by(2);
         scenario.add_fault(FAULT_START_MS, pause_ms, indexes, Fault::Pause);
     }
     if let Some(region_index) = arguments.lost_region {
-        scenario.cut_off_region(FAULT_START_MS, duration_ms / 2, region_index);
+        scenario.cut_off_region(FAULT_START_MS, arguments.outage_ms, region_index);
     }
     let report = run_scenario(&scenario, arguments.log)?;
     for start_ms in (4_000..duration_ms).step_by(WINDOW_MS as usize) {
@@ -75,6 +94,8 @@ fn main() -> Result<(), String> {
         println!("{start_ms} ms: p50 {p50}, p99 {p99}; {}", blocks.join(" "));
     }
     let missed_count = report.get_count("chain.missed_slots");
-    println!("p99 {}, missed {missed_count}", report.get_latency_ms(99));
+    let refused_count = report.get_count("submission.other_refusals");
+    let latency_ms = report.get_latency_ms(99);
+    println!("p99 {latency_ms}, missed {missed_count}, refused {refused_count}");
     Ok(())
 }

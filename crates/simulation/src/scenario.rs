@@ -83,6 +83,8 @@ pub enum Fault {
     ClockJump { offset_ms: i64 },
     /// No task runs.
     Pause,
+    /// A [`Self::Pause`] that also suspends the execution in progress. [`Scenario::add_stalls`] schedules many.
+    Stall,
     /// Each step of replay and each journal sync takes up to this long.
     SlowHardware { latency_ms: u64 },
     /// Each transaction takes this many times as long to execute or replay.
@@ -388,6 +390,18 @@ impl Scenario {
             machine_indexes: machine_indexes.into_iter().collect(),
             fault,
         });
+    }
+
+    /// Leaves a machine `available_percent` of its time, and withholds the rest in stalls of 10 to 100 ms.
+    pub fn add_stalls(&mut self, machine_index: usize, available_percent: u64) {
+        let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
+        rng.set_stream(1 + machine_index as u64);
+        let mut time_ms = 0;
+        while time_ms < self.duration_ms {
+            let stall_ms = rng.random_range(10..=100);
+            self.add_fault(time_ms, stall_ms, [machine_index], Fault::Stall);
+            time_ms += stall_ms * 100 / (100 - available_percent);
+        }
     }
 
     /// Returns the machines in a region of [`Self::topology`].

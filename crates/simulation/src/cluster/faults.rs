@@ -8,7 +8,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::{BACKUP_INTERVAL_MS, Cluster};
-use crate::machine::{Disk, Machine};
+use crate::machine::{Disk, Machine, Resource};
 use crate::runtime::set_current_task;
 use crate::{DiskFault, Fault, ScheduledFault, Topology};
 
@@ -126,6 +126,14 @@ impl Cluster<'_> {
                         topology.get_region_index(index, self.scenario.producer_count);
                     conditions.region_links = topology.list_links(conditions.region_index);
                 }
+                Fault::Stall => {
+                    let now = machine.clock.current();
+                    if is_active && machine.get_idle_time(Resource::Cpu) > now {
+                        let duration = Duration::from_millis(scheduled.duration_ms);
+                        machine.occupy(Resource::Cpu, now, duration);
+                    }
+                    update_conditions(&machine, scheduled, is_active);
+                }
                 _ => update_conditions(&machine, scheduled, is_active),
             }
         }
@@ -240,7 +248,7 @@ fn update_conditions(machine: &Machine, scheduled: &ScheduledFault, is_active: b
                 normal.clock_offset_ms
             }
         }
-        Fault::Pause => {
+        Fault::Pause | Fault::Stall => {
             conditions.paused_until = is_active
                 .then(|| machine.clock.current() + Duration::from_millis(scheduled.duration_ms))
         }
