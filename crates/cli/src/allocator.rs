@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use libmimalloc_sys::{mi_collect, mi_option_arena_reserve, mi_option_purge_delay, mi_option_set};
+use libmimalloc_sys::{
+    mi_collect, mi_option_arena_purge_immediate_size, mi_option_arena_reserve,
+    mi_option_purge_delay, mi_option_set,
+};
 use meterchain_platform::ProcessUsage;
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
@@ -16,6 +19,9 @@ const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 const IDLE_CPU_TIME: Duration = Duration::from_millis(150);
 /// mimalloc divides its heap into chunks of 32 MiB, and takes the first empty one for a block of this size.
 const CHUNK_BLOCK_BYTES: usize = (32 << 20) - (128 << 10);
+/// mimalloc releases a free block of this size at once, whatever the purge delay. Its default is one
+/// chunk, which would include those of the reserve.
+const IMMEDIATE_PURGE_KIB: std::ffi::c_long = 64 << 10;
 const PAGE_BYTES: usize = 4_096;
 /// One empty chunk is kept resident for this much resident memory, up to [`MAX_RESERVE_CHUNKS`].
 const BYTES_PER_RESERVE_CHUNK: u64 = 256 << 20;
@@ -53,10 +59,9 @@ extern "C" fn limit_arena_size() {
 ///
 /// By default mimalloc releases it every few seconds, and faulting it in again stalls a loaded
 /// node for hundreds of milliseconds (`journal/measurements/latency-and-capacity.md`).
-#[expect(unsafe_code, reason = "the mimalloc crate wraps neither call")]
+#[expect(unsafe_code, reason = "the mimalloc crate does not wrap the call")]
 pub fn release_memory_only_when_idle() {
-    // SAFETY: The option exists, and no other thread is running yet.
-    unsafe { mi_option_set(mi_option_purge_delay, PURGE_DELAY_MS) };
+    delay_purges();
     std::thread::spawn(|| {
         loop {
             let start = get_process_cpu_time();
@@ -64,7 +69,9 @@ pub fn release_memory_only_when_idle() {
                 let step_start = get_process_cpu_time();
                 std::thread::sleep(RESERVE_INTERVAL);
                 if get_process_cpu_time().saturating_sub(step_start) > 2 * RESERVE_INTERVAL {
-                    fault_in_reserve();
+                    let resident_bytes = ProcessUsage::measure().resident_bytes;
+                    let chunk_count = resident_bytes / BYTES_PER_RESERVE_CHUNK;
+                    fault_in_reserve(chunk_count.min(MAX_RESERVE_CHUNKS));
                 }
             }
             if get_process_cpu_time().saturating_sub(start) < IDLE_CPU_TIME {
@@ -75,11 +82,19 @@ pub fn release_memory_only_when_idle() {
     });
 }
 
+#[expect(unsafe_code, reason = "the mimalloc crate does not wrap the call")]
+fn delay_purges() {
+    // SAFETY: The options exist, and mimalloc stores them atomically.
+    unsafe {
+        mi_option_set(mi_option_purge_delay, PURGE_DELAY_MS);
+        mi_option_set(mi_option_arena_purge_immediate_size, IMMEDIATE_PURGE_KIB);
+    }
+}
+
 /// Writes to the chunks that the heap will grow into, so that their page faults fall on this thread. On
 /// a virtual machine one fault of a huge page takes milliseconds, for which dependent transactions wait.
-fn fault_in_reserve() {
-    let chunk_count = ProcessUsage::measure().resident_bytes / BYTES_PER_RESERVE_CHUNK;
-    let blocks = Vec::from_iter((0..chunk_count.min(MAX_RESERVE_CHUNKS)).map_while(|_| {
+fn fault_in_reserve(chunk_count: u64) {
+    let blocks = Vec::from_iter((0..chunk_count).map_while(|_| {
         let mut block = Vec::<u8>::new();
         block
             .try_reserve_exact(CHUNK_BLOCK_BYTES)
@@ -98,4 +113,32 @@ fn get_process_cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime)
         .try_into()
         .unwrap_or_default()
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    /// Returns the minor page faults of the calling thread.
+    fn count_page_faults() -> u64 {
+        let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        let mut fields = stat.rsplit_once(')').unwrap().1.split_whitespace();
+        fields.nth(7).unwrap().parse().unwrap()
+    }
+
+    #[test]
+    fn reserve_stays_resident_after_it_is_freed() {
+        delay_purges();
+        // Other tests of this process can take a chunk in between.
+        let fault_counts = [(); 8].map(|()| {
+            let start_count = count_page_faults();
+            fault_in_reserve(MAX_RESERVE_CHUNKS);
+            count_page_faults() - start_count
+        });
+        // Faulting in one chunk takes at least 16 faults, of huge pages.
+        assert!(
+            fault_counts.iter().any(|count| *count < 16),
+            "{fault_counts:?}"
+        );
+    }
 }
