@@ -14,7 +14,7 @@ use meterchain_types::{Lineage, Rules, SignedTransaction, SystemAction, Transact
 use serde_json::json;
 use tokio::sync::mpsc;
 
-use crate::gateway_fixture::{Fixture, Relay, run_gateway_test, wait_until};
+use crate::gateway_fixture::{Fixture, Relay, run_gateway_test, run_on_each_protocol, wait_until};
 use crate::gateways::{count_requests, sign_transfer};
 
 fn sign_system_call(fixture: &Fixture, action: SystemAction) -> SignedTransaction {
@@ -39,7 +39,7 @@ fn watch_messages(
 
 #[test]
 fn new_row_subscription_is_right_after_a_failover_to_a_follower_that_is_behind() {
-    run_gateway_test(Rules::LATEST, async |mut fixture| {
+    run_on_each_protocol(async |mut fixture| {
         let mut replica = fixture.start_replica(1).await;
         let gateway =
             (fixture.start_gateway_of([&fixture.admin_address, &replica.admin_address])).await;
@@ -273,7 +273,7 @@ fn request_on_a_socket_has_the_minimum_height_of_its_connection() {
 
 #[test]
 fn recovery_by_a_replaced_operator_key_is_refused_by_running_and_starting_gateways() {
-    run_gateway_test(Rules::LATEST, async |mut fixture| {
+    run_on_each_protocol(async |mut fixture| {
         let mut replica = fixture.start_replica(1).await;
         let rotation = SystemAction::SetKeys {
             account: parse_name("operator"),

@@ -81,6 +81,14 @@ pub fn run_gateway_test(rules: &Rules, test: impl AsyncFnOnce(Fixture)) {
     });
 }
 
+/// Runs `test` on version 5, whose link has whole blocks in place of proofs of receipts, and on the latest.
+pub fn run_on_each_protocol(test: impl AsyncFn(Fixture)) {
+    for rules in [Rules::V5, Rules::LATEST] {
+        eprintln!("protocol version {}", rules.version);
+        run_gateway_test(rules, &test);
+    }
+}
+
 impl Replica {
     /// Makes `block` known as final, without its state.
     pub fn certify_block(&mut self, block: &FinalBlock) {

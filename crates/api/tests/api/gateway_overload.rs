@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use meterchain_api::link::{Admission, Finding, FollowerMessage, Reply, Request};
 use meterchain_api::{ApiError, SyncPhase};
-use meterchain_types::Rules;
 use serde_json::json;
 use tokio::sync::mpsc;
 
-use crate::gateway_fixture::{run_gateway_test, wait_until};
+use crate::gateway_fixture::{run_on_each_protocol, wait_until};
 use crate::gateways::{count_requests, sign_transfer};
 use crate::server::{encode_batch, get_error};
 
@@ -16,7 +15,7 @@ const LONG_DELAY: Duration = Duration::from_secs(1);
 
 #[test]
 fn overloaded_gateway_refuses_sockets_then_reads_then_submissions_and_sends_its_receipts() {
-    run_gateway_test(Rules::LATEST, async |mut fixture| {
+    run_on_each_protocol(async |mut fixture| {
         let server = fixture.start_ready_gateway().await.server;
         let [accepted, refused] =
             ["player0", "player1"].map(|sender| sign_transfer(&fixture, sender));
@@ -61,7 +60,7 @@ fn overloaded_gateway_refuses_sockets_then_reads_then_submissions_and_sends_its_
 
 #[test]
 fn sockets_get_receipts_and_a_recent_status_while_the_follower_lags() {
-    run_gateway_test(Rules::LATEST, async |mut fixture| {
+    run_on_each_protocol(async |mut fixture| {
         let server = fixture.start_ready_gateway().await.server;
         let mut socket = server.open_socket("").await;
         fixture.follower.set_phase(SyncPhase::Lagging);
@@ -92,12 +91,13 @@ fn sockets_get_receipts_and_a_recent_status_while_the_follower_lags() {
 
 #[test]
 fn late_refusal_reaches_the_socket_and_later_submissions_are_refused_until_then() {
-    run_gateway_test(Rules::LATEST, async |mut fixture| {
-        let gateway = fixture.start_ready_gateway().await;
+    run_on_each_protocol(async |mut fixture| {
         let [first, later, finalized] =
             ["nobody", "noone", "player0"].map(|sender| sign_transfer(&fixture, sender));
         (fixture.follower).finalize_block(std::slice::from_ref(&finalized));
-        fixture.wait_for_gateway(&gateway).await;
+        // On version 5, a gateway knows every transaction of the blocks since its start.
+        fixture.follower.finalize_block(&[]);
+        let gateway = fixture.start_ready_gateway().await;
         let (reply_sender, mut held_replies) = mpsc::unbounded_channel();
         gateway.relays[0].set_filter(move |message| {
             !matches!(message, FollowerMessage::Reply(_, Ok(Reply::Admissions(_))))
@@ -139,7 +139,7 @@ fn late_refusal_reaches_the_socket_and_later_submissions_are_refused_until_then(
 
 #[test]
 fn successors_refusal_is_withheld_if_the_failed_follower_may_have_admitted_the_transaction() {
-    run_gateway_test(Rules::LATEST, async |mut fixture| {
+    run_on_each_protocol(async |mut fixture| {
         let gateway = fixture.start_ready_gateway().await;
         let transaction = sign_transfer(&fixture, "player0");
         let mut socket = gateway.server.open_socket("").await;
@@ -167,7 +167,7 @@ fn successors_refusal_is_withheld_if_the_failed_follower_may_have_admitted_the_t
 
 #[test]
 fn status_is_pending_while_only_the_gateway_has_the_transaction_and_503_if_the_lookup_fails() {
-    run_gateway_test(Rules::LATEST, async |fixture| {
+    run_on_each_protocol(async |fixture| {
         let gateway = fixture.start_ready_gateway().await;
         let transaction = sign_transfer(&fixture, "player0");
         let path = format!("/v1/transactions/{}", transaction.id());

@@ -2,10 +2,9 @@
 
 use meterchain_api::link::{FollowerMessage, GatewayMessage, Request};
 use meterchain_state::{MultiProof, StateRead};
-use meterchain_types::Rules;
 use serde_json::json;
 
-use crate::gateway_fixture::{Relay, run_gateway_test, wait_until};
+use crate::gateway_fixture::{Relay, run_on_each_protocol, wait_until};
 use crate::row_client::Rows;
 use crate::row_model::RowModel;
 use crate::row_subscriptions::check_index_pause;
@@ -23,7 +22,7 @@ fn count_messages(relay: &Relay, is_counted: impl Fn(&GatewayMessage) -> bool) -
 fn subscribers_match_the_model_across_reconnections_and_a_failover() {
     // The standby has the state before 2 missed blocks, but not before 5.
     for (seed, missed_block_count) in [(0, 2), (1, 5)] {
-        run_gateway_test(Rules::LATEST, async |mut fixture| {
+        run_on_each_protocol(async |mut fixture| {
             fixture.follower.prepare_scores();
             let gateway = fixture.start_ready_gateway().await;
             gateway.enable_standby();
@@ -64,7 +63,7 @@ fn subscribers_match_the_model_across_reconnections_and_a_failover() {
 
 #[test]
 fn equal_queries_share_one_watch_and_their_changes_need_no_request() {
-    run_gateway_test(Rules::LATEST, async |mut fixture| {
+    run_on_each_protocol(async |mut fixture| {
         fixture.follower.prepare_scores();
         (fixture.follower).finalize_scores((0..2_000).map(|number| ((0, number), Some(0))));
         let gateway = fixture.start_ready_gateway().await;
@@ -102,7 +101,7 @@ fn equal_queries_share_one_watch_and_their_changes_need_no_request() {
 
 #[test]
 fn forged_rows_never_reach_a_subscriber() {
-    run_gateway_test(Rules::LATEST, async |mut fixture| {
+    run_on_each_protocol(async |mut fixture| {
         fixture.follower.prepare_scores();
         fixture.follower.finalize_scores([((0, 0), Some(1))]);
         let gateway = fixture.start_ready_gateway().await;
@@ -135,7 +134,7 @@ fn forged_rows_never_reach_a_subscriber() {
 
 #[test]
 fn index_is_paused_while_it_is_built() {
-    run_gateway_test(Rules::LATEST, async |mut fixture| {
+    run_on_each_protocol(async |mut fixture| {
         let gateway = fixture.start_ready_gateway().await;
         check_index_pause(&mut fixture.follower, &gateway.server).await;
         let mut socket = gateway
@@ -151,7 +150,7 @@ fn index_is_paused_while_it_is_built() {
 
 #[test]
 fn blocks_that_become_final_together_keep_their_own_changes() {
-    run_gateway_test(Rules::LATEST, async |mut fixture| {
+    run_on_each_protocol(async |mut fixture| {
         fixture.follower.prepare_scores();
         let gateway = fixture.start_ready_gateway().await;
         let (mut socket, mut rows) = (gateway.server.subscribe_rows(json!({})).await, Rows::new());

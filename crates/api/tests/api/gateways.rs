@@ -11,7 +11,7 @@ use meterchain_types::{
 };
 use serde_json::json;
 
-use crate::gateway_fixture::{Fixture, Relay, run_gateway_test, wait_until};
+use crate::gateway_fixture::{Fixture, Relay, run_gateway_test, run_on_each_protocol, wait_until};
 use crate::server::{get_error, send_request};
 
 const ROW_PATH: &str = "/v1/contracts/arcade/tables/balances/rows/player0";
@@ -494,7 +494,7 @@ fn forged_or_incomplete_state_and_unproven_finality_are_refused() {
 
 #[test]
 fn gateway_follows_only_a_signed_recovery_and_then_refuses_the_old_incarnation() {
-    run_gateway_test(Rules::LATEST, async |mut fixture| {
+    run_on_each_protocol(async |mut fixture| {
         let kept = fixture.follower.finalize_block(&[]);
         let abandoned = fixture.follower.chain.clone().append_final_block(&[]);
         let (gateway, deceived) = (
@@ -539,7 +539,7 @@ fn gateway_follows_only_a_signed_recovery_and_then_refuses_the_old_incarnation()
 
 #[test]
 fn retired_quorum_cannot_extend_its_epoch() {
-    run_gateway_test(Rules::LATEST, async |mut fixture| {
+    run_on_each_protocol(async |mut fixture| {
         let gateway = fixture.start_ready_gateway().await;
         let (mut retired, epoch) = (
             fixture.follower.chain.clone(),

@@ -228,8 +228,14 @@ fn retried_call_has_the_row_and_the_events_of_its_original_sender() {
             [["player0", "vault", "paid"]]
         );
     }
-    let events = run_json("export events --contract vault --output all.csv");
+    let events = run_json("export events --contract vault --output vault.csv");
     assert_eq!(events["row_count"], 1);
+    run_json("export events --output all.csv");
+    let rows = read_csv(&devnet, "all.csv");
+    assert_eq!(
+        Vec::from_iter(rows[1..].iter().map(|row| &row[3..6])),
+        [["player0", "vault", "paid"]]
+    );
     for subject in ["events", "events --topic player0"] {
         let command = format!(
             "export {subject} --action pay --output {}.csv",
