@@ -161,6 +161,31 @@ test("a call, its result and the page itself outlast a reload and an outage", as
   await expectPanel(page, "Results").toContain("Your spin");
 });
 
+test("a removal of the other devices takes effect although the result of an earlier one was lost in a reload", async () => {
+  const { page, client, proxy, browser, session, authenticatorId } = await openPlayer("fay");
+  page.on("dialog", (dialog) => void dialog.accept());
+  const getAccount = () => client.getAccount("fay");
+  proxy.droppedResponses = /v1\/transactions/;
+  await clickButton(page, "Remove all other devices");
+  await expect
+    .poll(async () => (await client.getAccountHistory("fay")).transactions.map(({ action }) => action))
+    .toContain("set_keys");
+  await page.reload();
+  proxy.droppedResponses = undefined;
+
+  const laptop = await openDevice(browser, proxy.url);
+  for (const credential of (await session.send("WebAuthn.getCredentials", { authenticatorId })).credentials)
+    await laptop.session.send("WebAuthn.addCredential", {
+      authenticatorId: laptop.authenticatorId,
+      credential,
+    });
+  const { keys } = await getAccount();
+  await clickButton(laptop.page, "Sign in");
+  await expect.poll(async () => (await getAccount()).keys).toHaveLength(keys.length + 1);
+  await clickButton(page, "Remove all other devices");
+  await expect.poll(async () => (await getAccount()).keys).toEqual(keys);
+});
+
 test("a press survives a change of its list, and a second tap buys nothing", async () => {
   const { page, client } = await openPlayer("dan");
   await page.clock.install();

@@ -69,6 +69,34 @@ test("docs/guide/tutorial.md works command for command, outside the repository",
     { contract: "dice", action: "flip", outcome: "executed", height, return_value: streak },
     { action: "add_key" },
   ]);
+
+  // A flip whose result is lost in a reload is shown, and does not block the next one.
+  const tab = await openPage(browser, `${url}coin.html`);
+  await tab.route(/v1\/transactions/, (route) => route.abort());
+  let dropsResults = false;
+  await tab.routeWebSocket(/v1\/socket/, (route) => {
+    route.connectToServer().onMessage((message) => {
+      if (!(dropsResults && String(message).includes('"action":"flip"'))) route.send(message);
+    });
+  });
+  await tab.reload();
+  const listFlips = async () =>
+    (await new Client(url).getAccountHistory("player2", { contract: "dice" })).transactions;
+  dropsResults = true;
+  await clickButton(tab, "Flip");
+  await expect.poll(listFlips).toHaveLength(2);
+  await tab.reload();
+  dropsResults = false;
+  await tab.unrouteAll();
+  await expectText(tab.locator("a")).toContain(`final at height ${String((await listFlips())[0]?.height)}`);
+  await clickButton(tab, "Flip");
+  await expect.poll(listFlips).toHaveLength(3);
+  const [lastFlip] = await listFlips();
+  const lastStreak = Number(lastFlip?.return_value);
+  await expectText(tab.locator("a")).toBe(
+    `Streak ${lastStreak}, final at height ${String(lastFlip?.height)}`,
+  );
+
   await link.click();
   await expectText(getField(coinPage, "Final in block")).toBe(String(height));
   await expectText(getRows(coinPage, "Recorded inputs")).toContain("random");
@@ -80,5 +108,5 @@ test("docs/guide/tutorial.md works command for command, outside the repository",
   const { exitCode, output } = await shell.interruptProgram();
   expect(exitCode, output).toBe(0);
   expect(output).toContain("tails_resets_the_streak ... ok");
-  expect(output).toMatch(new RegExp(`"player2" +${String(streak)}\n`));
+  expect(output).toMatch(new RegExp(`"player2" +${lastStreak}\n`));
 });

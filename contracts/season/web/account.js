@@ -11,6 +11,7 @@ import {
   Passkey,
   PendingTransactionError,
   SecretKey,
+  UnknownOutcomeError,
 } from "./client.js";
 
 /** @import { PasskeyRecord } from "./client.js" */
@@ -129,12 +130,20 @@ export async function addDevice({ account, passkey }) {
 /**
  * Keeps only this device's passkey and session.
  * @param {Player} player
+ * @returns {Promise<void>}
  */
-export async function removeOtherDevices({ account, passkey, sessionKey }) {
+export async function removeOtherDevices(player) {
+  const { account, passkey, sessionKey } = player;
   const keys = (await client.getAccount(account)).keys.filter(({ public_key }) =>
     [passkey.publicKey, sessionKey.publicKey].includes(public_key),
   );
-  await client
-    .sendAction({ account, keys: [passkey] }, createSetKeysAction(account, keys, 1))
-    .catch(collectPendingCall);
+  try {
+    await client.sendAction({ account, keys: [passkey] }, createSetKeysAction(account, keys, 1));
+  } catch (error) {
+    if (!(error instanceof PendingTransactionError)) throw error;
+    // Whatever the outcome of that earlier removal, a device can have signed in since.
+    const [outcome] = await client.submitBatch([error.transaction]);
+    if (outcome instanceof UnknownOutcomeError) throw outcome;
+    await removeOtherDevices(player);
+  }
 }

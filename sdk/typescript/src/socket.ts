@@ -79,6 +79,7 @@ interface Subscription {
   /** The first position that the node has reported. */
   startHeight?: number;
   hasAdvanced: boolean;
+  positionTimer?: ReturnType<typeof setInterval>;
   items: (SubscriptionItem | RowItem)[];
   expectsEveryBlock: boolean;
   hasEnded: boolean;
@@ -248,6 +249,11 @@ export class NodeSocket {
     try {
       this.#sendJson({ ...request, subscription: number });
       this.#advanceProbe();
+      // An idle feed advances only through a status. Without one, a frozen node would count as a large message for good.
+      if (backlog.timeoutCount > 0)
+        subscription.positionTimer = setInterval(() => {
+          if (!this.#isProbing) this.#sendJson({ type: "get_status" });
+        }, this.#getTimeoutMs(PROBE_DELAY_RATIO));
       for (;;) {
         signal?.throwIfAborted();
         const item = subscription.items.shift();
@@ -377,8 +383,10 @@ export class NodeSocket {
   #queueItem(number: number, item: SubscriptionItem | RowItem): void {
     const subscription = this.#subscriptions.get(number);
     if (!subscription) return;
-    if (!("next_height" in item) || item.next_height > (subscription.startHeight ??= item.next_height))
+    if (!("next_height" in item) || item.next_height > (subscription.startHeight ??= item.next_height)) {
       [subscription.hasAdvanced, subscription.backlog.timeoutCount] = [true, 0];
+      clearInterval(subscription.positionTimer);
+    }
     if (subscription.items.push(item) >= MAX_QUEUED_BLOCK_COUNT)
       this.#endSubscription(number, { notifiesNode: true });
     subscription.wakeReader?.();
@@ -391,6 +399,7 @@ export class NodeSocket {
     const subscription = this.#subscriptions.get(number);
     if (!subscription) return;
     this.#subscriptions.delete(number);
+    clearInterval(subscription.positionTimer);
     if (notifiesNode) this.#sendJson({ type: "unsubscribe", subscription: number });
     Object.assign(subscription, { hasEnded: true, error }).wakeReader?.();
     this.#restartTimer();

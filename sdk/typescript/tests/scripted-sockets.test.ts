@@ -27,6 +27,8 @@ class ScriptedNetwork {
   height = 10;
   /** How many of the next slots get no block. */
   missedSlotCount = 0;
+  /** If false, no block has a receipt for subscribers. */
+  hasReceipts = true;
   readonly nodes: ScriptedNode[];
   readonly ids = new Map<string, string>();
   readonly receiptHeights = new Map<string, number>();
@@ -200,7 +202,7 @@ class ScriptedSocket extends EventTarget {
       for (; position.from_height <= height; position.from_height++) {
         const block = {
           height: position.from_height,
-          transactions: position.from_height % 3 === 0 ? [{}] : [],
+          transactions: this.node.network.hasReceipts && position.from_height % 3 === 0 ? [{}] : [],
         };
         if (!position.skip_empty || block.transactions.length > 0)
           this.sendToClient(
@@ -500,4 +502,19 @@ test("a message that takes longer than a probe's timeout arrives, although moves
     await vi.advanceTimersByTimeAsync(1_000);
   }
   expect(heights[0]).toBe(12);
+});
+
+test("an idle feed does not make repeated failovers slower", async () => {
+  const network = new ScriptedNetwork(2);
+  const client = network.createClient();
+  collectHeights(client.subscribeBlocks({ topic: "ann", fromHeight: 11 }));
+  network.hasReceipts = false;
+  await playMove(network, client);
+  for (let index = 0; index < 6; index++) {
+    const node = network.getNode(index % 2);
+    node.injectFault("frozen");
+    expect((await playMove(network, client)).durationMs).toBeLessThanOrEqual(3 * SLOT_MS + 10);
+    Object.assign(node, { fault: undefined, handshake: "accepted", disconnectionTime: Infinity });
+    await vi.advanceTimersByTimeAsync(6 * SLOT_MS);
+  }
 });

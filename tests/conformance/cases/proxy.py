@@ -66,6 +66,7 @@ class Proxy:
         # This many further sockets, streams or submissions reach a node without old blocks.
         self.pruned_connection_count = 0
         self.request_count = 0
+        self.socket_count = 0
         # The first block on each socket is padded, and arrives in parts over this many seconds.
         self.block_transfer_time = 0.0
         self.authorizations: set[str | None] = set()
@@ -97,6 +98,7 @@ class Proxy:
         assert request.transport
         self._transports.add(transport := request.transport)
         self.request_count += 1
+        self.socket_count += request.path == "/v1/socket"
         self.authorizations.add(request.headers.get("Authorization"))
         with suppress(ConnectionError, aiohttp.ClientError):
             await self._check_state()

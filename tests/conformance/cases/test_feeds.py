@@ -100,6 +100,30 @@ async def test_client_has_more_feeds_than_one_socket(case: Case) -> None:
     assert list_events(await asyncio.gather(*readers)) == 66 * list_expected_events(receipts)
 
 
+async def test_idle_feed_does_not_make_repeated_failovers_slower(case: Case) -> None:
+    """If each failover raised a probe's timeout, a frozen socket would outlast the call."""
+    proxies = [await case.start_proxy("f0"), await case.start_proxy("g0")]
+    client = await case.start_client(*proxies, response_timeout=1)
+    await client.run("subscribe_events", board=case.board)
+    block = asyncio.create_task(client.run("read_feed"))
+    for _ in range(6):
+        for _ in range(3):
+            await case.chain.send_call(case.player, case.create_transfer())
+        socket_count = sum(proxy.socket_count for proxy in proxies)
+        for proxy in proxies:
+            proxy.fault = "freeze"
+        call = asyncio.create_task(client.run("send", **case.create_request()))
+        await wait_until(lambda: any(proxy.is_frozen for proxy in proxies))
+        for proxy in proxies:
+            proxy.fault = None
+        await call
+        assert sum(proxy.socket_count for proxy in proxies) > socket_count
+        for proxy in proxies:
+            proxy.is_frozen = False
+    receipts = await set_scores(case, (1, 1))
+    assert list_events([await block]) == list_expected_events(receipts)
+
+
 @NATIVE_CLIENTS
 async def test_feed_outlasts_a_slow_link(case: Case) -> None:
     """A read waits behind the block, so the client would probe a node that seemed silent."""
