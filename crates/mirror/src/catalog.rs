@@ -259,7 +259,12 @@ fn add_columns(
             SYSTEM_COLUMNS.contains(&name) || columns.iter().any(|column| column.name == name)
         })
     };
-    let prefix = format!(r#"ALTER TABLE "{}""#, table.name);
+    let mut alter_table = |clause: String| {
+        operations.push(Operation::AlterTable {
+            table_name: table.name.clone(),
+            statement: format!(r#"ALTER TABLE "{}" {clause}"#, table.name),
+        })
+    };
     for column in &layout.columns {
         let source = Some(column.source.clone());
         let name = match (table.columns.iter()).position(|stored| stored.source == source) {
@@ -268,17 +273,14 @@ fn add_columns(
                 let retired_name =
                     select_column_name(&table.columns, &format!("{}_old", column.name));
                 let stored = &mut table.columns[index];
-                let statement = format!(r#"{prefix} RENAME "{}" TO "{retired_name}""#, stored.name);
-                operations.push(Operation::Execute(statement));
+                alter_table(format!(r#"RENAME "{}" TO "{retired_name}""#, stored.name));
                 stored.source = None;
                 std::mem::replace(&mut stored.name, retired_name)
             }
             None => select_column_name(&table.columns, &column.name),
         };
         let type_name = dialect.get_type_name(column.sql_type);
-        operations.push(Operation::Execute(format!(
-            r#"{prefix} ADD "{name}" {type_name}"#
-        )));
+        alter_table(format!(r#"ADD "{name}" {type_name}"#));
         table.columns.push(StoredColumn {
             source,
             name,

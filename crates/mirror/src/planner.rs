@@ -84,7 +84,9 @@ impl Planner {
                 (copied_row_count, can_copy) = self.copy_tables(&mut operations).await?;
             }
             self.catalog.save_changes(&mut operations)?;
-            self.cursor.is_complete = self.catalog.find_incomplete_table().is_none();
+            // Until its first schema is applied, the catalog of a new mirror lacks tables.
+            self.cursor.is_complete = (self.has_schema || self.cursor.is_complete)
+                && self.catalog.find_incomplete_table().is_none();
             if self.cursor != previous_cursor || !operations.is_empty() {
                 slot.send(PlannedTransaction {
                     transaction: (self.cursor)

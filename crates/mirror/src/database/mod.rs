@@ -2,6 +2,7 @@
 
 mod indexed_text;
 mod postgres;
+mod server;
 mod sqlite;
 mod tls;
 mod url;
@@ -73,6 +74,11 @@ fn join_names(columns: &[(String, SqlType)]) -> String {
 
 pub enum Operation {
     Execute(String),
+    /// A statement that waits for all readers of its table.
+    AlterTable {
+        table_name: String,
+        statement: String,
+    },
     /// Deletes the rows with these values of `_id`.
     DeleteRows {
         table_name: String,
@@ -91,22 +97,30 @@ pub struct Transaction {
     pub operations: Vec<Operation>,
 }
 
+impl Transaction {
+    fn list_altered_names(&self) -> impl Iterator<Item = &str> {
+        (self.operations.iter()).filter_map(|operation| match operation {
+            Operation::AlterTable { table_name, .. } => Some(table_name.as_str()),
+            _ => None,
+        })
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("another mirror writes to this database")]
 pub struct GuardFailed;
 
 /// A connection. After a failure it must be dropped, which ends its transaction.
 pub enum Database {
-    Postgres(postgres::Connection),
+    Postgres(Box<postgres::Connection>),
     Sqlite(sqlite::Connection),
 }
 
 impl Database {
     pub async fn connect(url: &DatabaseUrl) -> anyhow::Result<Self> {
         match &url.0 {
-            Location::Postgres(config) => {
-                postgres::Connection::open(config).await.map(Self::Postgres)
-            }
+            Location::Postgres(config) => (postgres::Connection::open(config).await)
+                .map(|connection| Self::Postgres(connection.into())),
             Location::Sqlite(path) => {
                 block_in_place(|| sqlite::Connection::open(path)).map(Self::Sqlite)
             }
@@ -155,5 +169,6 @@ impl Database {
     pub fn is_unreachable(error: &anyhow::Error) -> bool {
         (error.downcast_ref()).is_some_and(|error: &tokio_postgres::Error| error.code().is_none())
             || error.is::<tokio::time::error::Elapsed>()
+            || error.is::<server::TransactionLost>()
     }
 }

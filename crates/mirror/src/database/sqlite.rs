@@ -39,7 +39,9 @@ impl Connection {
         }
         for operation in operations {
             match operation {
-                Operation::Execute(statement) => transaction.execute_batch(&statement)?,
+                Operation::Execute(statement) | Operation::AlterTable { statement, .. } => {
+                    transaction.execute_batch(&statement)?
+                }
                 Operation::DeleteRows { table_name, ids } => {
                     let statement = format!(r#"DELETE FROM "{table_name}" WHERE _id = ?"#);
                     let mut statement = transaction.prepare(&statement)?;

@@ -19,7 +19,7 @@ pub fn create_tls_config(config: &PostgresConfig) -> anyhow::Result<ClientConfig
     let builder = ClientConfig::builder_with_provider(provider.clone())
         .with_safe_default_protocol_versions()?;
     let builder = match &config.root_certificate_path {
-        _ if config.connection.get_ssl_mode() == SslMode::Disable => {
+        _ if config.hosts[0].get_ssl_mode() == SslMode::Disable => {
             builder.with_root_certificates(RootCertStore::empty())
         }
         None => builder.with_platform_verifier()?,

@@ -30,8 +30,7 @@ pub(super) enum Location {
 }
 
 pub struct PostgresConfig {
-    pub connection: Config,
-    /// The same with one of its hosts each, in order.
+    /// One or more, in order. Each has one host, and their other options are equal.
     pub hosts: Vec<Config>,
     /// `sslcert` and `sslkey`.
     pub client_identity_paths: Option<(PathBuf, PathBuf)>,
@@ -97,11 +96,11 @@ fn parse_postgres_url(url: &str, default_password: Option<&str>) -> anyhow::Resu
             _ => options.push(option.to_owned()),
         }
     }
-    let connection = format!("{base}?{}", options.join("&")).parse::<Config>();
-    let mut connection = connection.ok().context(EXPECTED_FORM)?;
-    ensure!(!connection.get_hosts().is_empty(), EXPECTED_FORM);
-    let is_local = connection.get_hosts().iter().all(is_local_host)
-        && connection.get_hostaddrs().iter().all(IpAddr::is_loopback);
+    let mut hosts = split_hosts(base, &options)?;
+    let is_local = hosts.iter().all(|config| {
+        config.get_hosts().iter().all(is_local_host)
+            && config.get_hostaddrs().iter().all(IpAddr::is_loopback)
+    });
     ensure!(
         certificate_path.is_some() == key_path.is_some(),
         "--database: expected both sslcert and sslkey"
@@ -112,17 +111,11 @@ fn parse_postgres_url(url: &str, default_password: Option<&str>) -> anyhow::Resu
     } else {
         SslMode::Disable
     };
-    let set_defaults = |config: &mut Config| {
+    for config in &mut hosts {
         config.ssl_mode(ssl_mode.unwrap_or(default_mode));
         set_default_options(config, default_password, &options);
-    };
-    let mut hosts = split_hosts(base, &options, &connection)?;
-    hosts
-        .iter_mut()
-        .chain([&mut connection])
-        .for_each(set_defaults);
+    }
     Ok(PostgresConfig {
-        connection,
         hosts,
         client_identity_paths: certificate_path.zip(key_path),
         root_certificate_path,
@@ -139,48 +132,69 @@ fn set_default_options(config: &mut Config, default_password: Option<&str>, opti
     if config.get_connect_timeout().is_none() {
         config.connect_timeout(CONNECT_TIMEOUT);
     }
-    if !options
-        .iter()
-        .any(|option| option.starts_with("keepalives"))
-    {
-        (config.keepalives_idle(KEEPALIVE_IDLE))
-            .keepalives_interval(KEEPALIVE_INTERVAL)
-            .keepalives_retries(KEEPALIVE_RETRY_COUNT);
+    if find_option(options, "keepalives_idle").is_none() {
+        config.keepalives_idle(KEEPALIVE_IDLE);
+    }
+    if config.get_keepalives_interval().is_none() {
+        config.keepalives_interval(KEEPALIVE_INTERVAL);
+    }
+    if config.get_keepalives_retries().is_none() {
+        config.keepalives_retries(KEEPALIVE_RETRY_COUNT);
     }
     if config.get_tcp_user_timeout().is_none() {
         config.tcp_user_timeout(USER_TIMEOUT);
     }
 }
 
-/// Returns a configuration for each host of `connection`, which has the URL `base` with `options`.
-fn split_hosts(base: &str, options: &[String], connection: &Config) -> anyhow::Result<Vec<Config>> {
+/// Returns the value of the last option `name`, which replaces earlier ones.
+fn find_option<'a>(options: &'a [String], name: &str) -> Option<&'a str> {
+    (options.iter().rev()).find_map(|option| option.strip_prefix(name)?.strip_prefix('='))
+}
+
+/// Returns a configuration for each host of the URL `base` with `options`.
+fn split_hosts(base: &str, options: &[String]) -> anyhow::Result<Vec<Config>> {
+    let parse_url = |url: &str| url.parse::<Config>().ok().context(EXPECTED_FORM);
+    // In libpq these options replace the lists of `base`, to which the library would append them.
+    let parse_list = |name| match find_option(options, name) {
+        Some(list) => {
+            let items = Vec::from_iter(list.split(',').map(|item| format!("{name}={item}")));
+            parse_url(&format!("postgresql://?{}", items.join("&")))
+        }
+        None => parse_url(base),
+    };
+    let hosts = parse_list("host")?.get_hosts().to_vec();
+    let ports = parse_list("port")?.get_ports().to_vec();
+    let addresses = parse_list("hostaddr")?.get_hostaddrs().to_vec();
+    ensure!(!hosts.is_empty(), EXPECTED_FORM);
+    ensure!(
+        [0, 1, hosts.len()].contains(&ports.len()) && [0, hosts.len()].contains(&addresses.len()),
+        "--database: expected one port or one for each host, and no hostaddr or one for each host"
+    );
     let (_, rest) = base.split_once("//").context(EXPECTED_FORM)?;
     let (credentials, location) = rest.split_at(rest.find('@').map_or(0, |index| index + 1));
     let path = location.find('/').map_or("", |index| &location[index..]);
-    let is_shared =
-        |option: &&str| !matches!(option.split('=').next(), Some("host" | "hostaddr" | "port"));
+    let is_shared = |option: &&str| {
+        !matches!(
+            option.split_once('='),
+            Some(("host" | "hostaddr" | "port", _))
+        )
+    };
     let query = Vec::from_iter(options.iter().map(String::as_str).filter(is_shared)).join("&");
-    let shared = format!("postgresql://{credentials}{path}?{query}").parse::<Config>();
-    let shared = shared.ok().context(EXPECTED_FORM)?;
-    let (ports, addresses) = (connection.get_ports(), connection.get_hostaddrs());
-    let configs = connection
-        .get_hosts()
-        .iter()
-        .enumerate()
-        .map(|(index, host)| {
-            let mut config = shared.clone();
-            match host {
-                Host::Tcp(name) => config.host(name),
-                Host::Unix(path) => config.host_path(path),
-            };
-            if let Some(port) = ports.get(index).or(ports.first()) {
-                config.port(*port);
-            }
-            if let Some(address) = addresses.get(index) {
-                config.hostaddr(*address);
-            }
-            config
-        });
+    let shared = parse_url(&format!("postgresql://{credentials}{path}?{query}"))?;
+    let configs = hosts.iter().enumerate().map(|(index, host)| {
+        let mut config = shared.clone();
+        match host {
+            Host::Tcp(name) => config.host(name),
+            Host::Unix(path) => config.host_path(path),
+        };
+        if let Some(port) = ports.get(index).or(ports.first()) {
+            config.port(*port);
+        }
+        if let Some(address) = addresses.get(index) {
+            config.hostaddr(*address);
+        }
+        config
+    });
     Ok(configs.collect())
 }
 
@@ -198,14 +212,18 @@ fn is_local_host(host: &Host) -> bool {
 
 impl fmt::Display for DatabaseUrl {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let config = match &self.0 {
+        let configs = match &self.0 {
             Location::Sqlite(path) => return path.display().fmt(formatter),
-            Location::Postgres(config) => &config.connection,
+            Location::Postgres(config) => &config.hosts,
         };
-        let hosts = config.get_hosts().iter().map(|host| match host {
-            Host::Tcp(name) => name.clone(),
-            Host::Unix(path) => path.display().to_string(),
-        });
+        let config = &configs[0];
+        let hosts = configs
+            .iter()
+            .flat_map(Config::get_hosts)
+            .map(|host| match host {
+                Host::Tcp(name) => name.clone(),
+                Host::Unix(path) => path.display().to_string(),
+            });
         let name = config
             .get_dbname()
             .or(config.get_user())
@@ -236,7 +254,7 @@ mod tests {
             ("/game?host=/run/postgresql", SslMode::Disable),
         ] {
             let config = parse_postgres_url(&format!("postgresql://ann@{rest}"), None).unwrap();
-            assert_eq!(config.connection.get_ssl_mode(), expected, "{rest}");
+            assert_eq!(config.hosts[0].get_ssl_mode(), expected, "{rest}");
         }
     }
 
@@ -265,6 +283,49 @@ mod tests {
         }
         let error = DatabaseUrl::parse("postgresql://db/game?passfile=x", None).err();
         assert!(error.unwrap().to_string().contains("passfile"));
+    }
+
+    #[test]
+    fn last_host_and_port_options_replace_earlier_ones_as_in_libpq() {
+        for (rest, expected) in [
+            ("db1:1/game?port=2", &[("db1", 2)][..]),
+            ("db1/game?port=2&port=3", &[("db1", 3)]),
+            ("db1:1/game?host=db2", &[("db2", 1)]),
+            ("db1:1,db2:2/game?port=3", &[("db1", 3), ("db2", 3)]),
+            ("/game?host=db1,db2&port=1,2", &[("db1", 1), ("db2", 2)]),
+        ] {
+            let config = parse_postgres_url(&format!("postgresql://ann@{rest}"), None).unwrap();
+            assert_eq!(config.hosts.len(), expected.len(), "{rest}");
+            for (host, (name, port)) in config.hosts.iter().zip(expected) {
+                assert_eq!(host.get_hosts(), [Host::Tcp((*name).into())], "{rest}");
+                assert_eq!(host.get_ports(), [*port], "{rest}");
+            }
+        }
+        for option in ["port=1,2", "hostaddr=192.0.2.1"] {
+            let url = format!("postgresql://db1,db2,db3/game?{option}");
+            assert!(parse_postgres_url(&url, None).is_err(), "{option}");
+        }
+    }
+
+    #[test]
+    fn keepalive_option_replaces_only_its_own_default() {
+        for (option, expected) in [
+            ("keepalives=1", (true, 15, 5, 3)),
+            ("keepalives=0", (false, 15, 5, 3)),
+            ("keepalives_idle=60", (true, 60, 5, 3)),
+            ("keepalives_interval=9", (true, 15, 9, 3)),
+            ("keepalives_count=7", (true, 15, 5, 7)),
+        ] {
+            let config = parse_postgres_url(&format!("postgresql://db/game?{option}"), None);
+            let host = &config.unwrap().hosts[0];
+            let actual = (
+                host.get_keepalives(),
+                host.get_keepalives_idle().as_secs(),
+                host.get_keepalives_interval().unwrap_or_default().as_secs(),
+                host.get_keepalives_retries().unwrap_or_default(),
+            );
+            assert_eq!(actual, expected, "{option}");
+        }
     }
 
     #[test]

@@ -12,5 +12,5 @@ tables, and has the blocks of one schema. A lock times out after 1.2 s, which ou
 **Test.** `mirror_leaves_a_host_that_accepts_a_connection_and_does_not_answer` and `mirror_creates_more_tables_than_one_transaction_can_lock` failed without
 the fix. `indexed_text_a_long_query_and_a_column_named_true…` covers the readers. A unit test checks the timeout's setting, and a run with dropped packets its effect.
 
-**Cost.** During such an upgrade a reader can wait 1.2 s, and the cursor stands until the long query ends. A backend that freezes within a
-statement, on a machine that still acknowledges, is not left. The deletion after a recovery still locks every table of events.
+**Cost.** During such an upgrade a reader can wait 1.2 s, and the cursor stands until the long query ends. Later fixes handle
+[overlapping queries](overlapping-queries-stall-mirror.md) and [a frozen server](mirror-waits-for-frozen-backend.md). The deletion after a recovery still locks every table of events.

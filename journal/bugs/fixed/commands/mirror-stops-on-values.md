@@ -14,5 +14,5 @@ and four other options work, and the refusal of another names it.
 conformance cases with a field `mro`. There is also `mirror_verifies_an_issued_certificate_and_presents_its_own`. All failed without the fix, the first at its
 first case.
 
-**Cost.** An indexed column has only the first 2,600 bytes of a text, shared among the index's columns. Such tuples are copied once more. An index on an
-expression or on JSON can still hold the mirror up until it is replaced.
+**Cost.** An indexed column has only the first 2,600 bytes of a text, shared among the index's columns. Such tuples are copied once more. Later fixes handle
+[unique indexes](cut-texts-violate-unique-index.md) and [those on an expression or on JSON](expression-index-stalls-mirror.md).

@@ -1,6 +1,7 @@
 //! Passwords, TLS, and databases that a mirror must not write to.
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
 
 use super::postgres_server::{PASSWORD, PostgresServer};
 use super::test_database::TestDatabase;
@@ -100,4 +101,87 @@ fn copy_that_is_interrupted_before_its_height_fails() {
     database.wait_for_height(0);
     mirror.send_signal(Signal::TERM);
     mirror.wait_for_exit().expect_failure("interrupted before");
+}
+
+#[test]
+fn options_replace_the_host_and_the_port_of_the_url() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let [named, selected] = [PostgresServer::start(), PostgresServer::start()];
+    let (host, port) = (selected.address.ip(), selected.address.port());
+    for options in [format!("port={port}"), format!("host={host}&port={port}")] {
+        let url = format!("postgresql://mirror@{}/postgres?{options}", named.address);
+        (TestDatabase(url).spawn_mirror(&devnet, "--until-height 0"))
+            .wait_for_exit()
+            .expect_success();
+    }
+    for (server, expected_count) in [(&named, "0"), (&selected, "1")] {
+        let query = "SELECT count(*) FROM pg_tables WHERE tablename = 'meterchain_cursor'";
+        let [postgres, _] = TestDatabase::list_both(server, &devnet);
+        assert_eq!(postgres.query(query), [[expected_count]]);
+    }
+}
+
+/// Stops a process until it is dropped.
+struct StoppedProcess(Pid);
+
+impl StoppedProcess {
+    fn new(id: &Value) -> Self {
+        let id = Pid::from_raw(id.as_str().unwrap().parse().unwrap()).unwrap();
+        kill_process(id, Signal::STOP).unwrap();
+        Self(id)
+    }
+}
+
+impl Drop for StoppedProcess {
+    fn drop(&mut self) {
+        kill_process(self.0, Signal::CONT).unwrap();
+    }
+}
+
+#[test]
+fn mirror_outlasts_a_long_statement_and_leaves_a_server_that_freezes_within_it() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let servers = [PostgresServer::start(), PostgresServer::start()];
+    let [[first, _], [second, _]] =
+        (servers.each_ref()).map(|server| TestDatabase::list_both(server, &devnet));
+    let hosts = format!("{},{}", servers[0].address, servers[1].address);
+    let url =
+        format!("postgresql://mirror@{hosts}/postgres?tcp_user_timeout=1000&connect_timeout=5");
+    let _mirror = TestDatabase(url).spawn_mirror(&devnet, "");
+    first.wait_for_height(0);
+    first.query(
+        "CREATE FUNCTION sleep_long() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(600); END'",
+    );
+    first.query(
+        "CREATE TRIGGER delay BEFORE INSERT ON meterchain_cursor EXECUTE FUNCTION sleep_long()",
+    );
+    let query = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query_start < now() - interval '3 s'";
+    wait_until("a statement outlasts the timeout", || {
+        !first.query(query).is_empty()
+    });
+    let query = "SELECT pid FROM pg_stat_activity WHERE wait_event IN ('PgSleep', 'transactionid')";
+    let backends = first.query(query);
+    assert_eq!(backends.len(), 1, "the mirror has started again");
+    let query = "SELECT split_part(pg_read_file('postmaster.pid'), E'\\n', 1)";
+    let _processes = [&first.query(query)[0][0], &backends[0][0]].map(StoppedProcess::new);
+    second.wait_for_height(0);
+}
+
+#[test]
+fn mirror_leaves_a_backend_that_freezes_between_two_transactions() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let server = PostgresServer::start();
+    let [postgres, _] = TestDatabase::list_both(&server, &devnet);
+    let _mirror =
+        TestDatabase(format!("{}?tcp_user_timeout=1000", postgres.0)).spawn_mirror(&devnet, "");
+    postgres.wait_for_height(0);
+    let query = "SELECT pid FROM pg_stat_activity WHERE application_name = 'meterchain' AND state = 'idle' AND query = 'COMMIT'";
+    let mut backend = None;
+    wait_until("the backend is stopped without a lock", || {
+        let rows = postgres.query(query);
+        backend = (rows.first().map(|row| StoppedProcess::new(&row[0])))
+            .filter(|_| postgres.query(query) == rows);
+        backend.is_some()
+    });
+    postgres.wait_for_height(devnet.get_height("p0") + 2);
 }

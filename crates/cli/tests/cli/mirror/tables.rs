@@ -1,5 +1,9 @@
 //! Unusual names and values, and upgrades.
 
+use std::ops::Range;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
 use meterchain_abi::Abi;
 use meterchain_types::Hash;
 use serde_json::{Value, json};
@@ -277,8 +281,7 @@ fn indexed_text_a_long_query_and_a_column_named_true_stop_neither_the_mirror_nor
     let row = abi.encode_row("guilds", &json!(1), &json!({ "True": false, "name": name }));
     run_actions(&devnet, &[("set", row.unwrap())]);
     wait_for_mirrors();
-    let query =
-        "SELECT starts_with(_exact::json->>'name', name), _exact::json->>'name' FROM _pg_guilds";
+    let query = "SELECT name = left(_exact::json->>'name', length(name) - 65) || chr(65533) || right(name, 64), _exact::json->>'name' FROM _pg_guilds";
     assert_eq!(json!(postgres.query(query)), json!([["1", name]]));
 
     let url = postgres.0.clone();
@@ -323,4 +326,152 @@ fn mirror_creates_more_tables_than_one_transaction_can_lock() {
     postgres.wait_for_height(devnet.get_height("p0"));
     let query = "SELECT count(*) FROM meterchain_tables WHERE contract = 'pg' AND kind = 'rows' AND is_complete";
     assert_eq!(postgres.query(query), [["1000"]]);
+}
+
+#[test]
+fn copy_is_incomplete_while_it_has_created_only_tables_of_events() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.run_json("epoch schedule --set deployment_delay_slots=1 --devnet net");
+    let events = (0..100).map(|index| json!({ "name": format!("e{index}"), "fields": [] }));
+    let abi =
+        json!({ "version": 1, "actions": [], "tables": [], "events": Value::from_iter(events) });
+    let module = format!(
+        r#"(module (memory 1) (@custom "meterchain.abi" {:?}))"#,
+        abi.to_string()
+    );
+    devnet.write_file("events.wasm", wat::parse_str(module).unwrap());
+    devnet.run_json("contract deploy --module events.wasm --account analytics --devnet net");
+    let database = TestDatabase(format!("sqlite:{}", devnet.get_path("rows.db").display()));
+    (database.spawn_mirror(&devnet, "--until-height 0"))
+        .wait_for_exit()
+        .expect_success();
+    let query = "SELECT count(*) FROM arcade_balances WHERE key = 'player0'";
+    assert_eq!(database.query(query), [["1"]]);
+}
+
+#[test]
+fn mirror_adds_a_column_although_long_queries_always_overlap() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.run_json("epoch schedule --set deployment_delay_slots=1 --devnet net");
+    let server = PostgresServer::start();
+    let [postgres, _] = TestDatabase::list_both(&server, &devnet);
+    let mut fields = vec![("name", json!("string"))];
+    let table = create_table("guilds", "u8", &list_fields(&fields));
+    deploy_store(&devnet, &[table], json!([]), "");
+    let _mirror = postgres.spawn_mirror(&devnet, "");
+    postgres.wait_for_height(devnet.get_height("p0"));
+
+    // Each query starts while the previous one has 2 s left, unless it must wait for its lock.
+    let (_stop_sender, stop) = mpsc::channel::<()>();
+    let url = postgres.0.clone();
+    std::thread::spawn(move || {
+        while stop.recv_timeout(Duration::from_millis(500)) == Err(RecvTimeoutError::Timeout) {
+            let reader = TestDatabase(url.clone());
+            std::thread::spawn(move || {
+                reader.try_query("SELECT pg_sleep(2.5), count(*) FROM _pg_guilds")
+            });
+        }
+    });
+    wait_until("a query runs", || {
+        let query = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+        !postgres.query(query).is_empty()
+    });
+    fields.push(("level", json!("u8")));
+    let table = create_table("guilds", "u8", &list_fields(&fields));
+    let defaults = json!([{ "table": "guilds", "field": "level", "value_hex": "07" }]);
+    deploy_store(&devnet, &[table], defaults, "--allow event:said");
+    postgres.wait_for_height(devnet.get_height("p0"));
+    assert_eq!(
+        postgres.query("SELECT count(level) FROM _pg_guilds"),
+        [["0"]]
+    );
+}
+
+/// Mirrors each of `rows` into a table that has `indexes`, and checks that no value is lost.
+fn mirror_indexed_rows(indexes: &[&str], rows: &[Value], check: impl FnOnce(&TestDatabase)) {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.run_json("epoch schedule --set deployment_delay_slots=1 --devnet net");
+    let server = PostgresServer::start();
+    let [postgres, _] = TestDatabase::list_both(&server, &devnet);
+    let fields = [
+        ("name", json!("string")),
+        ("tags", json!({ "list": "string" })),
+    ];
+    let table = create_table("guilds", "u8", &list_fields(&fields));
+    let abi = deploy_store(&devnet, &[table], json!([]), "");
+    let _mirror = postgres.spawn_mirror(&devnet, "");
+    postgres.wait_for_height(devnet.get_height("p0"));
+    for statement in indexes {
+        postgres.query(statement);
+    }
+    let encode_row = |(key, row)| ("set", abi.encode_row("guilds", &json!(key), row).unwrap());
+    run_actions(
+        &devnet,
+        &Vec::from_iter(rows.iter().enumerate().map(encode_row)),
+    );
+    postgres.wait_for_height(devnet.get_height("p0"));
+    let restore_row = |cells: &Vec<Value>| {
+        let get_value = |name, index| cells[2].get(name).unwrap_or(&cells[index]);
+        json!({ "name": get_value("name", 0), "tags": get_value("tags", 1) })
+    };
+    let cells = postgres.query("SELECT name, tags, _exact FROM _pg_guilds ORDER BY key");
+    assert_eq!(Vec::from_iter(cells.iter().map(restore_row)), rows);
+    check(&postgres);
+}
+
+/// Returns 64 bytes for each of `seeds`, which PostgreSQL cannot compress.
+fn create_random_text(seeds: Range<u8>) -> String {
+    String::from_iter(seeds.map(|seed| Hash::of_bytes(&[seed]).to_string()))
+}
+
+#[test]
+fn different_texts_stay_different_under_a_unique_index() {
+    let prefix = create_random_text(0..50);
+    let digest = Hash::of_bytes(format!("{prefix}a").as_bytes());
+    let names = [
+        format!("{prefix}a"),
+        format!("{prefix}b"),
+        // What the column has for the first.
+        format!("{}\u{fffd}{digest}", &prefix[..2_533]),
+        "a\0".into(),
+        "a\u{fffd}".into(),
+        "a".into(),
+    ];
+    let rows = names.map(|name| json!({ "name": name, "tags": [] }));
+    let indexes = ["ALTER TABLE _pg_guilds ADD UNIQUE (name)"];
+    mirror_indexed_rows(&indexes, &rows, |postgres| {
+        let query = "SELECT name FROM _pg_guilds WHERE key IN (0, 5) ORDER BY key";
+        let expected = json!([[rows[2]["name"]], ["a"]]);
+        assert_eq!(json!(postgres.query(query)), expected);
+    });
+}
+
+#[test]
+fn only_values_that_an_index_on_an_expression_or_on_json_refuses_are_cut() {
+    let long_text = create_random_text(0..150);
+    let many_tags = Vec::from_iter((0..150).map(|seed| create_random_text(seed..seed + 1)));
+    let rows = [
+        json!({ "name": "Ann", "tags": ["a"] }),
+        json!({ "name": long_text, "tags": ["b"] }),
+        json!({ "name": "Bob", "tags": ["c", long_text] }),
+        json!({ "name": "Cat", "tags": many_tags }),
+        json!({ "name": "d".repeat(5_000), "tags": ["d".repeat(5_000)] }),
+    ];
+    let indexes = [
+        "CREATE INDEX ON _pg_guilds (lower(name))",
+        "CREATE INDEX ON _pg_guilds ((tags->>1))",
+        "CREATE INDEX ON _pg_guilds (tags)",
+    ];
+    mirror_indexed_rows(&indexes, &rows, |postgres| {
+        let query =
+            "SELECT left(name, 3), left(tags->>0, 1), _exact IS NULL FROM _pg_guilds ORDER BY key";
+        let expected = json!([
+            ["Ann", "a", "1"],
+            [&long_text[..3], "b", "0"],
+            ["Bob", "c", "0"],
+            ["Cat", null, "0"],
+            ["ddd", "d", "1"],
+        ]);
+        assert_eq!(json!(postgres.query(query)), expected);
+    });
 }
