@@ -200,17 +200,28 @@ impl Catalog {
         }
     }
 
-    /// Deletes the receipts and the events above `height`.
-    pub fn truncate_history(&self, height: u64, operations: &mut Vec<Operation>) {
+    /// Deletes the receipts and the events above `height`. It leaves out the tables that have none,
+    /// because PostgreSQL cannot lock thousands in one transaction.
+    pub async fn truncate_history(
+        &self,
+        database: &Database,
+        height: u64,
+        operations: &mut Vec<Operation>,
+    ) -> anyhow::Result<()> {
         for StoredTable { id, name, .. } in self.tables.values() {
             let column = match id {
                 TableId::Receipts | TableId::Events => "height",
                 TableId::Event(..) => "_height",
                 TableId::Rows(..) => continue,
             };
-            let statement = format!(r#"DELETE FROM "{name}" WHERE {column} > {height}"#);
-            operations.push(Operation::Execute(statement));
+            let query =
+                format!(r#"SELECT '' WHERE (SELECT max({column}) FROM "{name}") > {height}"#);
+            if !database.query_texts(&query).await?.is_empty() {
+                let statement = format!(r#"DELETE FROM "{name}" WHERE {column} > {height}"#);
+                operations.push(Operation::Execute(statement));
+            }
         }
+        Ok(())
     }
 
     pub fn save_changes(&mut self, operations: &mut Vec<Operation>) -> anyhow::Result<()> {

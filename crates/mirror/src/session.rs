@@ -247,7 +247,7 @@ async fn open_mirror(
         let (previous_height, mut operations) = (cursor.height, Vec::new());
         cursor.switch_branch(&lineage)?;
         if cursor.height < previous_height {
-            catalog.truncate_history(cursor.height, &mut operations);
+            (catalog.truncate_history(database, cursor.height, &mut operations)).await?;
             catalog.restart_copies();
             catalog.save_changes(&mut operations)?;
         }

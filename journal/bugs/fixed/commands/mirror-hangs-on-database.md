@@ -13,4 +13,4 @@ tables, and has the blocks of one schema. A lock times out after 1.2 s, which ou
 the fix. `indexed_text_a_long_query_and_a_column_named_true…` covers the readers. A unit test checks the timeout's setting, and a run with dropped packets its effect.
 
 **Cost.** During such an upgrade a reader can wait 1.2 s, and the cursor stands until the long query ends. Later fixes handle
-[overlapping queries](overlapping-queries-stall-mirror.md) and [a frozen server](mirror-waits-for-frozen-backend.md). The deletion after a recovery still locks every table of events.
+[overlapping queries](overlapping-queries-stall-mirror.md) and [a frozen server](mirror-waits-for-frozen-backend.md). So does one for [the deletion after a recovery](mirror-recovery-exhausts-locks.md).

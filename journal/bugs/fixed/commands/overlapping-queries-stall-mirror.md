@@ -9,4 +9,4 @@ long. One long report therefore holds up other readers once, for 1.2 s, where it
 
 **Test.** `mirror_adds_a_column_although_long_queries_always_overlap` failed without the fix. `indexed_text_a_long_query_and_a_column_named_true…` still covers the readers.
 
-**Cost.** If long queries never pause, new readers finally wait for the rest of one of them. PostgreSQL cannot add a column otherwise.
+**Cost.** The first case now takes 12 s. If long queries never pause, new readers finally wait for the rest of one of them. PostgreSQL cannot add a column otherwise.

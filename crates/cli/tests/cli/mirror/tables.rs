@@ -328,11 +328,11 @@ fn mirror_creates_more_tables_than_one_transaction_can_lock() {
     assert_eq!(postgres.query(query), [["1000"]]);
 }
 
-#[test]
-fn copy_is_incomplete_while_it_has_created_only_tables_of_events() {
+/// Starts a chain whose first contract has `event_count` events and no table.
+fn start_devnet_with_events(event_count: usize) -> TestDevnet {
     let devnet = TestDevnet::start("--producers 1 --accounts 1");
     devnet.run_json("epoch schedule --set deployment_delay_slots=1 --devnet net");
-    let events = (0..100).map(|index| json!({ "name": format!("e{index}"), "fields": [] }));
+    let events = (0..event_count).map(|index| json!({ "name": format!("e{index}"), "fields": [] }));
     let abi =
         json!({ "version": 1, "actions": [], "tables": [], "events": Value::from_iter(events) });
     let module = format!(
@@ -341,12 +341,40 @@ fn copy_is_incomplete_while_it_has_created_only_tables_of_events() {
     );
     devnet.write_file("events.wasm", wat::parse_str(module).unwrap());
     devnet.run_json("contract deploy --module events.wasm --account analytics --devnet net");
+    devnet
+}
+
+#[test]
+fn copy_is_incomplete_while_it_has_created_only_tables_of_events() {
+    let devnet = start_devnet_with_events(100);
     let database = TestDatabase(format!("sqlite:{}", devnet.get_path("rows.db").display()));
     (database.spawn_mirror(&devnet, "--until-height 0"))
         .wait_for_exit()
         .expect_success();
     let query = "SELECT count(*) FROM arcade_balances WHERE key = 'player0'";
     assert_eq!(database.query(query), [["1"]]);
+}
+
+#[test]
+fn mirror_follows_a_recovery_with_more_tables_than_one_transaction_can_lock() {
+    let devnet = start_devnet_with_events(1_500);
+    let server =
+        PostgresServer::start_with_settings("max_connections = 10\nmax_locks_per_transaction = 20");
+    let [postgres, _] = TestDatabase::list_both(&server, &devnet);
+    let _mirror = postgres.spawn_mirror(&devnet, "");
+    let height = devnet.get_height("p0");
+    devnet.run_json(&format!(
+        "blocks export --devnet net --to-height {height} --output backup.blocks"
+    ));
+    postgres.wait_for_height(height + 1);
+    devnet.wipe_node("p0");
+    let config = "--config net/nodes/p0/config.toml";
+    devnet.run_json(&format!("blocks import {config} backup.blocks"));
+    devnet.run_json(&format!("chain resume {config} --height {height}"));
+    devnet.run_verb("start p0");
+    wait_until("the mirror follows the recovery", || {
+        postgres.query("SELECT incarnation FROM meterchain_cursor WHERE is_complete") == [["1"]]
+    });
 }
 
 #[test]
