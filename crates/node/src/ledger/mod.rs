@@ -161,6 +161,12 @@ impl Ledger {
                 () = self.services.inbox.wait_for_candidates() => self.proposer.end_pause(),
                 () = timer.wait() => {}
             }
+            // A node that lags then replays the waiting chunks in longer batches, with fewer roots.
+            while self.replays.has_room_in_step()
+                && let Ok(event) = inputs.stream_events.try_recv()
+            {
+                self.handle_stream_event(event)?;
+            }
             // A build step is long, so everything that is queued is recorded before the next one.
             while let Some(message) = inputs.messages.try_recv_local() {
                 self.handle_message(message).await?;

@@ -120,6 +120,13 @@ impl Replays {
         }
     }
 
+    /// Returns whether the next step of the open streams could replay more entries than are queued.
+    pub fn has_room_in_step(&self) -> bool {
+        let chunks = self.open.values().flat_map(|stream| &stream.backlog);
+        chunks.map(|chunk| chunk.len()).sum::<usize>()
+            < (self.chain.get_execution_thread_count() - 1) * STEP_ENTRIES_PER_WORKER
+    }
+
     pub fn seal_stream(&mut self, block: &Block) {
         if let Some(stream) = self.open.remove(&Round::of_header(&block.header))
             && stream.position == StreamPosition::of_header(&block.header)
@@ -297,6 +304,7 @@ mod tests {
                     entries,
                 );
             }
+            assert_eq!(replays.has_room_in_step(), thread_count > 1);
             for entry_count in expected {
                 let step = replays.replay_chunk(round, &chain.head, &|| false).unwrap();
                 assert_eq!(step.unwrap().0, entry_count);
