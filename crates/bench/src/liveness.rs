@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 
 /// A result or a block normally arrives within this time.
 const PROBE_DELAY: Duration = Duration::from_millis(600);
-const PROBE_TIMEOUT: Duration = Duration::from_millis(150);
+/// Covers a stall of the node's host.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(350);
 pub(crate) const MAX_BLOCK_AGE: Duration = Duration::from_millis(900);
-/// Covers one missed slot at a node whose source of blocks answers.
-const MAX_CONNECTED_BLOCK_AGE: Duration = Duration::from_millis(1_400);
+/// Covers the chain's own gaps, at a node that has a path to a quorum.
+const MAX_CONNECTED_BLOCK_AGE: Duration = Duration::from_millis(3_000);
 const IDLE_PROBE_DELAY: Duration = Duration::from_secs(15);
 const MAX_TIMEOUT_FACTOR: u32 = 4;
 
@@ -125,9 +126,9 @@ mod tests {
 
     #[test]
     fn player_leaves_a_frozen_or_lagging_node_when_the_typescript_client_does() {
-        assert_eq!(measure_wait_ms(0, None), 760);
+        assert_eq!(measure_wait_ms(0, None), 960);
         assert_eq!(measure_wait_ms(0, Some(false)), 700);
-        assert_eq!(measure_wait_ms(0, Some(true)), 1_200);
+        assert_eq!(measure_wait_ms(0, Some(true)), 2_800);
         assert_eq!(measure_wait_ms(1, Some(false)), 1_600);
     }
 }

@@ -109,8 +109,14 @@ impl Connection {
             }
             let query = format!("min_height={}", self.seen_height);
             let handshake_start = Instant::now();
-            let open = async { self.start_session(target.open_socket(&query).await?).await };
+            let open = async {
+                self.start_session(target.open_socket(&query).await?, target)
+                    .await
+            };
             let socket = match Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, open)).await {
+                Ok(Ok(_)) if target.is_cut_off() && shared.targets.has_better_target(target) => {
+                    continue;
+                }
                 Ok(Ok(socket)) => socket,
                 Ok(Err(ClientError::Api { error, .. }))
                     if !shared.targets.has_better_target(target) =>
@@ -136,9 +142,14 @@ impl Connection {
     }
 
     /// Authenticates, and starts or resumes the subscriptions.
-    async fn start_session(&self, mut socket: Socket) -> Result<Socket, ClientError> {
+    async fn start_session(
+        &self,
+        mut socket: Socket,
+        target: &Target,
+    ) -> Result<Socket, ClientError> {
         let (status, Player { account, key, .. }) =
             (socket.receive_message::<NodeMessage>().await?, &self.player);
+        target.record_status(Duration::from_millis(status.age_ms), status.is_connected);
         if let Some((chain_id, challenge)) = status.chain_id.zip(status.challenge) {
             let signature = key.sign(&compute_authentication_message(
                 &chain_id, &challenge, *account,
@@ -268,6 +279,7 @@ impl Connection {
                     Duration::from_millis(message.age_ms),
                     !self.pending.is_empty(),
                 );
+                target.record_status(age, message.is_connected);
                 return liveness.record_status(age, message.is_connected, is_waiting, now)
                     || self.keep_connection(target, liveness);
             }

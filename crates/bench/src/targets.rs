@@ -35,6 +35,7 @@ pub(crate) struct Target {
     was_probed: AtomicBool,
     /// The age of its latest block at the last probe, or `u64::MAX` if that has failed.
     age_ms: AtomicU64,
+    is_cut_off: AtomicBool,
 }
 
 impl Target {
@@ -66,6 +67,17 @@ impl Target {
             .send_if_modified(|value| std::mem::replace(value, is_healthy) != is_healthy)
     }
 
+    /// Takes a socket's status. A node that is late without a path to a quorum stays cut off until a
+    /// status has that path, or a probe shows a new block.
+    pub fn record_status(&self, age: Duration, is_connected: bool) {
+        let is_cut_off = !is_connected && age >= MAX_BLOCK_AGE;
+        self.is_cut_off.store(is_cut_off, Ordering::Relaxed);
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.is_cut_off.load(Ordering::Relaxed)
+    }
+
     pub fn is_healthy(&self) -> bool {
         *self.is_healthy.borrow()
     }
@@ -94,7 +106,9 @@ impl Rotation {
             .map(|_| &targets[self.0.fetch_add(1, Ordering::Relaxed) % targets.len()]);
         // Concurrent callers advance the rotation too, so it can skip a target.
         candidates.chain(targets).find(|target| {
-            target.is_healthy() && excluded.is_none_or(|other| !std::ptr::eq(*target, other))
+            target.is_healthy()
+                && excluded
+                    .is_none_or(|other| !std::ptr::eq(*target, other) && !target.is_cut_off())
         })
     }
 }
@@ -113,6 +127,7 @@ impl Targets {
             is_healthy: watch::Sender::new(false),
             was_probed: AtomicBool::new(false),
             age_ms: AtomicU64::new(u64::MAX),
+            is_cut_off: AtomicBool::new(false),
         };
         let targets = Arc::new(Self {
             targets: Vec::from_iter(nodes.iter().chain(fallback_nodes).map(create_target)),
@@ -150,7 +165,8 @@ impl Targets {
         self.targets.iter().any(|other| {
             !std::ptr::eq(other, target)
                 && other.is_healthy()
-                && other.age_ms.load(Ordering::Relaxed) < max_age_ms
+                && !other.is_cut_off()
+                && (target.is_cut_off() || other.age_ms.load(Ordering::Relaxed) < max_age_ms)
         })
     }
 
@@ -205,6 +221,9 @@ impl Targets {
                 let highest_height = self
                     .highest_height
                     .fetch_max(status.final_height, Ordering::Relaxed);
+                if status.final_height != height {
+                    target.is_cut_off.store(false, Ordering::Relaxed);
+                }
                 if status.final_height != height || status.final_height >= highest_height {
                     (height, progressed_at) = (status.final_height, Instant::now());
                 }
@@ -247,5 +266,22 @@ mod tests {
             let verdicts = [0, 1].map(|index| targets.has_better_target(&targets.targets[index]));
             assert_eq!(verdicts, expected);
         }
+    }
+
+    #[tokio::test]
+    async fn player_leaves_a_cut_off_region_for_a_fallback_that_is_equally_late() {
+        let nodes = [(); 3].map(|()| start_late_mock_node(Router::new(), 1_500));
+        let nodes = futures::future::join_all(nodes).await;
+        let (targets, _probes) = Targets::start(&nodes[..2], &nodes[2..], Protocol::Http1);
+        while !targets.targets.iter().all(Target::is_healthy) {
+            tokio::time::sleep(MIN_PROBE_INTERVAL / 10).await;
+        }
+        let [first, second, fallback] = [0, 1, 2].map(|index| &targets.targets[index]);
+        first.record_status(MAX_BLOCK_AGE, false);
+        second.record_status(MAX_BLOCK_AGE, false);
+        assert!(targets.has_better_target(first) && !targets.has_better_target(fallback));
+        let rotation = Rotation::default();
+        let next = targets.wait_for_other(&rotation, Some(first)).await;
+        assert!(std::ptr::eq(next, fallback));
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use meterchain_types::{EpochConfig, FinalBlock, SignedHeader, SignedTransaction};
 
 /// The node's last applied final block and its role.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct LocalStatus {
     /// The header of the last applied final block.
     pub header: Arc<SignedHeader>,
@@ -21,6 +21,9 @@ pub struct LocalStatus {
     pub is_producer: bool,
     /// How late a producer gets blocks, which it reports as the delay of its path.
     pub quorum_delay: Duration,
+    /// Returns whether the other producers could finalize blocks without this one's learning of them.
+    /// It is a function because silence causes no update.
+    pub is_cut_off: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Whether it sends its votes and chunks to other regions, in datagrams that a full queue drops.
     pub has_distant_peers: bool,
 }

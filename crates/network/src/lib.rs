@@ -34,6 +34,6 @@ pub use host::{Host, LocalStatus, PrunedPeer, SnapshotInfo, SnapshotRejected};
 pub use lineage_offer::LineageOffer;
 pub use runtime::Runtime;
 pub use seed_query::{SeedAnswer, query_seeds};
-pub use status::{NetworkStatus, SnapshotProgress, SyncProgress};
+pub use status::{ISOLATED_DELAY, NetworkStatus, SnapshotProgress, SyncProgress};
 pub use sync::{HistorySurvey, SyncStatus};
 pub use verifier::BranchConflict;

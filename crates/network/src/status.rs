@@ -5,6 +5,9 @@ use std::time::Duration;
 /// Smaller changes of the path's delay do not wake the status's subscribers.
 const PATH_DELAY_STEP: Duration = Duration::from_millis(250);
 
+/// What a producer without a quorum reports as the delay of its path, since it cannot tell how late its blocks are.
+pub const ISOLATED_DELAY: Duration = Duration::from_secs(60);
+
 /// The node's position in the relay tree and its catch-up progress.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct NetworkStatus {
@@ -14,7 +17,8 @@ pub struct NetworkStatus {
     pub uplink_generation: u64,
     /// The parent's node name.
     pub parent_name: Option<String>,
-    /// Whether the parent has answered a ping, and has not been silent since.
+    /// Whether the parent has answered a ping, and has not been silent since. An answer with
+    /// [`ISOLATED_DELAY`] does not count.
     pub is_parent_answering: bool,
     /// The number of hops to a producer, or `None` while there is no path to one.
     pub depth: Option<usize>,
@@ -34,7 +38,7 @@ pub struct NetworkStatus {
 }
 
 impl NetworkStatus {
-    /// Returns whether the node is a follower whose parent answers and has a path to a producer.
+    /// Returns whether the node is a follower whose parent answers and has a path to a quorum.
     pub fn is_connected(&self) -> bool {
         self.is_parent_answering && self.depth > Some(0)
     }

@@ -15,7 +15,7 @@ use super::uplink::Uplink;
 use crate::address_book::MAX_ADDRESS_BYTES;
 use crate::message::{Message, NodeId, PeerStatus, Position, Referral};
 use crate::peer::Peer;
-use crate::{LocalStatus, NetworkLimits, NetworkStatus, Runtime, SyncStatus};
+use crate::{ISOLATED_DELAY, LocalStatus, NetworkLimits, NetworkStatus, Runtime, SyncStatus};
 
 const CHILD_HEARTBEAT_TICKS: u64 = 4;
 /// A shortcut is sent only pongs and acknowledgements.
@@ -58,6 +58,7 @@ pub(crate) struct Tree {
     status: watch::Sender<NetworkStatus>,
     is_producer: bool,
     quorum_delay: Duration,
+    is_cut_off: Arc<dyn Fn() -> bool + Send + Sync>,
     accepts_children: bool,
     parent: Option<Parent>,
     parent_generation: u64,
@@ -91,6 +92,7 @@ impl Tree {
             status,
             is_producer: false,
             quorum_delay: Duration::ZERO,
+            is_cut_off: Arc::new(|| false),
             accepts_children: false,
             parent: None,
             parent_generation: 0,
@@ -117,6 +119,7 @@ impl Tree {
         }
         self.is_producer = local.is_producer;
         self.quorum_delay = local.quorum_delay;
+        self.is_cut_off = local.is_cut_off.clone();
         self.recent.record_applied_height(local.header.height);
         self.accepts_children = local.is_ready && sync_status < SyncStatus::Behind;
         self.announce_changes();
@@ -153,9 +156,11 @@ impl Tree {
     }
 
     pub(crate) fn create_pong(&self, time_us: u64) -> Message {
-        let path_delay = self
-            .get_route()
-            .map_or(self.quorum_delay, |route| route.delay);
+        let path_delay = match self.get_route() {
+            Some(route) => route.delay,
+            None if self.is_producer && (self.is_cut_off)() => ISOLATED_DELAY,
+            None => self.quorum_delay,
+        };
         let root_address = self
             .parent
             .as_ref()

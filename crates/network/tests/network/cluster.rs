@@ -207,6 +207,7 @@ impl Cluster {
             local: watch::Sender::new(LocalStatus {
                 state_bytes: 0,
                 quorum_delay: Duration::ZERO,
+                is_cut_off: Arc::new(|| false),
                 has_distant_peers: false,
                 header: blocks[0].block.header.clone(),
                 epoch: self.chain.lock().genesis_epoch.clone(),

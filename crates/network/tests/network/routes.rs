@@ -1,6 +1,7 @@
 //! Which parent a follower chooses, how fast it leaves a bad one, and the path of its transactions.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_runtime::Clock;
@@ -114,6 +115,24 @@ fn follower_tells_a_missed_slot_from_a_partition_within_180_ms() {
         }
         cluster.context.sleep(Duration::from_millis(180)).await;
         assert!(!cluster.nodes[4].get_status().is_connected());
+    });
+}
+
+#[test]
+fn followers_at_every_depth_learn_that_their_producer_is_cut_off() {
+    run_simulation(async |mut cluster| {
+        cluster.limits.producer_fan_out = 1;
+        cluster.add_producers(1).await;
+        cluster.add_followers(2).await;
+        cluster.run_until(10, Cluster::is_converged).await;
+        for is_cut_off in [false, true, false] {
+            let local = &cluster.nodes[0].host.local;
+            local.send_modify(|local| local.is_cut_off = Arc::new(move || is_cut_off));
+            cluster.context.sleep(Duration::from_millis(150)).await;
+            for follower in &cluster.nodes[1..] {
+                assert_eq!(follower.get_status().is_connected(), !is_cut_off);
+            }
+        }
     });
 }
 

@@ -76,6 +76,9 @@ impl StatusPublisher {
             self.listener.publish_sync_report(report.clone());
             is_ready = verdict.is_ready;
             (status.is_ready, status.quorum_delay) = (is_ready, verdict.reported_delay);
+            if let Some(mesh) = self.mesh.clone() {
+                status.is_cut_off = Arc::new(move || !mesh.status.is_connected());
+            }
             status.has_distant_peers = (self.mesh.as_ref()).is_some_and(|mesh| {
                 let regions = mesh.sender.get_links().get_regions();
                 (mesh.list_peers(&status.epoch).iter()).any(|peer| !regions.is_near(peer))
@@ -153,6 +156,7 @@ pub(crate) fn create_local_status(
         state_bytes: state.state.get_summary().byte_count as u64,
         is_ready: false,
         quorum_delay: Duration::ZERO,
+        is_cut_off: Arc::new(|| false),
         has_distant_peers: false,
         is_producer: producer_key.is_some_and(|key| state.epoch.find_producer(&key).is_some()),
     }

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use meterchain_api::SyncPhase;
-use meterchain_network::SyncStatus;
+use meterchain_network::{ISOLATED_DELAY, SyncStatus};
 use meterchain_types::SLOT_DURATION_US;
 
 use crate::wire::Round;
@@ -16,8 +16,6 @@ const STEADY_BLOCK_COUNT: u64 = 6;
 const ISOLATED_BLOCK_COUNT: u64 = 6;
 /// A shorter round trip to a quorum is ordinary distance, and must not affect the choice of parents.
 const MIN_REPORTED_DELAY: Duration = Duration::from_secs(1);
-/// What an isolated producer reports, since it cannot tell how late its blocks are.
-const ISOLATED_DELAY: Duration = Duration::from_secs(60);
 /// Blocks for this many views above the highest certificate can have been proposed before a restart.
 const PROPOSED_VIEW_COUNT: u64 = 2;
 
