@@ -132,6 +132,7 @@ impl Node {
         let min_free_bytes = compute_required_free_bytes(&self.config);
         let (mailbox, messages) =
             LedgerMailbox::new(self.resources.state_store.get_disk_operations());
+        let thread_count = self.chain.get_workers().thread_count();
         let mut wiring = Wiring {
             context: &context,
             tasks: TaskSet::new(&context),
@@ -144,7 +145,7 @@ impl Node {
             resources: self.resources,
             listener,
             mailbox,
-            feedback: StreamFeedback::new(TimerSource::new(context.child("clock"))),
+            feedback: StreamFeedback::new(TimerSource::new(context.child("clock")), thread_count),
         };
 
         wiring.start_snapshot_writer(self.snapshot_requests, min_free_bytes);

@@ -25,6 +25,7 @@ struct Network {
     /// Returns the one-way delay of a message that is sent at the given time of a turn.
     get_delay_ms: fn(u128) -> u64,
     link_bytes_per_ms: u64,
+    thread_count: usize,
     /// What the leader has measured to each voter.
     round_trip: Option<Duration>,
     /// What each voter has measured in each earlier turn. The leader has the first voter's measurements.
@@ -58,6 +59,7 @@ impl Network {
             voters: voters.collect(),
             get_delay_ms,
             link_bytes_per_ms: u64::MAX,
+            thread_count: 2,
             round_trip: None,
             meters: Vec::new(),
         }
@@ -83,7 +85,10 @@ impl Network {
     }
 
     fn measure_throughput(&self, voter_index: usize) -> Throughput {
-        Throughput::measure(self.meters.iter().rev().map(|meters| &meters[voter_index]))
+        Throughput::measure(
+            self.meters.iter().rev().map(|meters| &meters[voter_index]),
+            self.thread_count,
+        )
     }
 
     fn get_delay(&self, time: Uptime) -> Duration {
@@ -271,6 +276,23 @@ fn idle_distant_links_carry_large_blocks_from_the_first_turn() {
     network.round_trip = Some(Duration::from_millis(220));
     let costs_ms = [(); 3].map(|()| network.run_turn().cost_ms);
     assert!(costs_ms[0] >= 330 && costs_ms[1] >= 449, "{costs_ms:?}");
+}
+
+#[test]
+fn first_block_of_large_machines_is_full_and_overfills_a_slow_link_only_once() {
+    let run_turns = |link_bytes_per_ms| {
+        let mut network = Network::new(&[(20, 1)], |_| 110);
+        network.round_trip = Some(Duration::from_millis(220));
+        (network.thread_count, network.link_bytes_per_ms) = (8, link_bytes_per_ms);
+        [(); 3].map(|()| network.run_turn())
+    };
+    let outcomes = run_turns(u64::MAX);
+    assert!(outcomes[0].cost_ms >= 449, "{outcomes:?}");
+    let [first, later @ ..] = run_turns(4_000);
+    assert!(
+        first.lag_ms <= 1_000 && later.iter().all(|outcome| outcome.lag_ms <= 300),
+        "{first:?} {later:?}"
+    );
 }
 
 #[test]

@@ -14,7 +14,9 @@ use super::{ReplayRate, StreamMeter};
 const STREAM_COUNT: usize = 8;
 /// Light traffic proves no rate. Until a stream overruns its slot, the links are taken to be the minimum
 /// hardware's 100 Mbit/s, of which the leader and the relays need up to three times the stream's rate.
+/// A larger machine is taken to have that for every [`THREADS_PER_ASSUMED_LINK`].
 const ASSUMED_BYTES_PER_SECOND: u64 = 4_000_000;
+const THREADS_PER_ASSUMED_LINK: u64 = 2;
 /// A stalled leader's stream overruns too, and a report can be false.
 const MIN_BYTES_PER_SECOND: u64 = 500_000;
 
@@ -29,8 +31,9 @@ pub struct Throughput {
 }
 
 impl Throughput {
-    /// Summarizes the latest of `meters`, which has at most one stream of each leader.
-    pub fn measure<'a>(meters: impl Iterator<Item = &'a StreamMeter>) -> Self {
+    /// Summarizes the latest of `meters`, which has at most one stream of each leader. The node has
+    /// `thread_count` worker threads.
+    pub fn measure<'a>(meters: impl Iterator<Item = &'a StreamMeter>, thread_count: usize) -> Self {
         let mut meters = Vec::from_iter(meters.filter(|meter| meter.get_peak_rate() > 0));
         meters.sort_by_key(|meter| Reverse(meter.request_time));
         meters.truncate(STREAM_COUNT);
@@ -42,7 +45,7 @@ impl Throughput {
         let assumed_rate = if has_overrun {
             0
         } else {
-            ASSUMED_BYTES_PER_SECOND
+            ASSUMED_BYTES_PER_SECOND * (thread_count as u64 / THREADS_PER_ASSUMED_LINK).max(1)
         };
         let peak_rates = meters.iter().map(|meter| meter.get_peak_rate());
         Self {

@@ -23,6 +23,7 @@ use crate::wire::{BlockMessage, FlowMessage, Round};
 pub(crate) struct StreamFeedback {
     pub timers: TimerSource,
     pub capacity: Arc<Mutex<Capacity>>,
+    thread_count: usize,
     own_stream: Arc<Mutex<OwnStream>>,
     /// The latest stream on which each leader has requested reports.
     meters: Arc<Mutex<BTreeMap<Name, (Round, StreamMeter)>>>,
@@ -37,8 +38,9 @@ struct OwnStream {
 }
 
 impl StreamFeedback {
-    pub fn new(timers: TimerSource) -> Self {
+    pub fn new(timers: TimerSource, thread_count: usize) -> Self {
         Self {
+            thread_count,
             timers,
             capacity: Arc::default(),
             own_stream: Arc::default(),
@@ -77,7 +79,10 @@ impl StreamFeedback {
 
     /// Returns what this node has received and replayed of other leaders' recent streams.
     pub fn measure_throughput(&self) -> Throughput {
-        Throughput::measure(self.meters.lock().values().map(|(_, meter)| meter))
+        Throughput::measure(
+            self.meters.lock().values().map(|(_, meter)| meter),
+            self.thread_count,
+        )
     }
 
     /// Returns the producer whose latest announced stream is that of `round`.
