@@ -79,6 +79,7 @@ impl<E: Runtime> Peer<E> {
         shared.status.send_if_modified(|status| {
             status.parent_name.is_none()
                 && !peer.status.path.is_empty()
+                && !peer.position.is_isolated()
                 && status.set_path_delay(peer.get_route().delay)
         });
         shared.record_handshake(&peer.status);

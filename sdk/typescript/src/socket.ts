@@ -9,10 +9,11 @@ import { startTimer } from "./timers.js";
 
 /** These four are fractions of the response timeout. A result or a block normally arrives within the first. */
 const PROBE_DELAY_RATIO = 0.6;
-const PROBE_TIMEOUT_RATIO = 0.15;
+/** Covers a stall of the node's host. */
+const PROBE_TIMEOUT_RATIO = 0.35;
 const MAX_BLOCK_AGE_RATIO = 0.9;
-/** Covers one missed slot at a follower whose source of blocks answers. */
-const MAX_CONNECTED_BLOCK_AGE_RATIO = 1.4;
+/** Covers the chain's own gaps, at a node that has a path to a quorum. */
+const MAX_CONNECTED_BLOCK_AGE_RATIO = 3;
 /** For a connection that expects no message. Tens of thousands of them probe one node. */
 const IDLE_PROBE_DELAY_MS = 15_000;
 /** A `WebSocket` shows no part of a message. So a probe waits this many times longer after each {@link Backlog} timeout. */
@@ -360,6 +361,11 @@ export class NodeSocket {
     this.hasRowSubscriptions = incarnation !== undefined;
     for (const position of subscriptions) this.#queueItem(position.subscription, position);
     if (this.#handshakeMs === undefined) {
+      // The timeouts have grown when a player comes from another node of the same lost region.
+      if (!is_connected && age_ms >= this.#options.maxCurrentAgeMs * MAX_BLOCK_AGE_RATIO) {
+        this.#fail(`it is cut off, and its latest block is ${age_ms} ms old`);
+        return;
+      }
       this.#handshakeMs = performance.now() - this.#startTime;
       if (challenge) this.#challenge = { chainId: chain_id, challenge };
       this.#resolveOpening(chain_id);

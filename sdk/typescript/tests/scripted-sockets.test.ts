@@ -6,6 +6,8 @@ import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 const CHAIN_ID = "aa".repeat(32);
 const SLOT_MS = 500;
 const PARENT_SILENCE_MS = 130;
+/** A producer notices the silence of a quorum, and tells its follower in the next pong. */
+const QUORUM_SILENCE_MS = 310;
 const KEY = SecretKey.generate();
 
 type Fault = "killed" | "draining" | "frozen" | "partitioned";
@@ -438,11 +440,22 @@ test("an idle feed follows a rolling restart without a backoff", async () => {
   }
 });
 
-test("one missed slot makes no waiting client reconnect", async () => {
+test.each([1, 2, 4])("%i missed slots make no waiting client reconnect", async (missedSlotCount) => {
+  const network = new ScriptedNetwork(2);
+  collectHeights(network.createClient().subscribeBlocks({ fromHeight: 10 }));
+  await vi.advanceTimersByTimeAsync(SLOT_MS + 10);
+  network.missedSlotCount = missedSlotCount;
+  await vi.advanceTimersByTimeAsync(8 * SLOT_MS);
+  expect(network.nodes.flatMap((node) => node.urls)).toHaveLength(1);
+});
+
+test("a node whose host stalls for 300 ms during a late block keeps its waiting client", async () => {
   const network = new ScriptedNetwork(2);
   collectHeights(network.createClient().subscribeBlocks({ fromHeight: 10 }));
   await vi.advanceTimersByTimeAsync(SLOT_MS + 10);
   network.missedSlotCount = 1;
+  await vi.advanceTimersByTimeAsync(580);
+  for (const socket of network.getNode(0).sockets) socket.sendToClient({ type: "ignored" }, 300);
   await vi.advanceTimersByTimeAsync(4 * SLOT_MS);
   expect(network.nodes.flatMap((node) => node.urls)).toHaveLength(1);
 });
@@ -451,7 +464,7 @@ test("while all nodes lag equally a player stops reconnecting, and afterwards le
   const network = new ScriptedNetwork(2);
   const client = network.createClient();
   const countHandshakes = () => network.nodes.flatMap((node) => node.urls).length;
-  for (const node of network.nodes) node.lagBlockCount = 4;
+  for (const node of network.nodes) node.lagBlockCount = 7;
   for (let index = 0; index < 10; index++)
     expect((await playMove(network, client)).outcome).toMatchObject({ outcome: "executed" });
   expect(countHandshakes()).toBe(2);
@@ -463,12 +476,24 @@ test("while all nodes lag equally a player stops reconnecting, and afterwards le
   expect((await playMove(network, client)).durationMs).toBeLessThanOrEqual(3 * SLOT_MS);
 });
 
-test("a node that is cut off together with its parent is left one slot later", async () => {
+test("nodes that are cut off together with their producers are left within a second", async () => {
+  const network = new ScriptedNetwork(4);
+  const clients = Array.from({ length: 20 }, () => network.createClient());
+  const feeds = clients.map((client) => collectHeights(client.subscribeBlocks({ fromHeight: 10 })));
+  await vi.advanceTimersByTimeAsync(SLOT_MS + 10);
+  const disconnectionTime = performance.now() + QUORUM_SILENCE_MS;
+  for (const node of network.nodes.slice(0, 3))
+    Object.assign(node, { fault: "partitioned", disconnectionTime });
+  await vi.advanceTimersByTimeAsync(2 * SLOT_MS);
+  for (const heights of feeds) expect(heights).toEqual(listHeights(10, network.height));
+});
+
+test("a node that is connected but gets no blocks is left after 3 s", async () => {
   const network = new ScriptedNetwork(2);
   const heights = collectHeights(network.createClient().subscribeBlocks({ fromHeight: 10 }));
   await vi.advanceTimersByTimeAsync(SLOT_MS + 10);
   network.getNode(0).fault = "partitioned";
-  await vi.advanceTimersByTimeAsync(3 * SLOT_MS);
+  await vi.advanceTimersByTimeAsync(3_020);
   expect(heights).toEqual(listHeights(10, network.height));
 });
 

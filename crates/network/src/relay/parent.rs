@@ -12,13 +12,13 @@ use super::join::{
 use super::route::is_clearly_longer;
 use super::uplink::PingClock;
 use super::{ParentCommand, Segment};
+use crate::Host;
 use crate::connection::FrameReader;
 use crate::error::PeerError;
 use crate::message::{Message, NodeId};
 use crate::peer::Peer;
 use crate::runtime::{Runtime, run_computation};
 use crate::shared::{NetworkState, VIOLATION_SUSPENSION_TICKS};
-use crate::{Host, ISOLATED_DELAY};
 
 /// Three missed heartbeats.
 const PARENT_TIMEOUT: Duration = Duration::from_millis(1750);
@@ -214,7 +214,7 @@ async fn receive_messages<E: Runtime>(
                 shared.tree.lock().set_parent_path(path);
             }
             Some(Message::Pong { time_us, position }) => {
-                set_answering(u128::from(position.path_delay_us) < ISOLATED_DELAY.as_micros());
+                set_answering(!position.is_isolated());
                 shared.tree.lock().update_parent(|uplink, old_position| {
                     uplink.record_round_trip(clock.get_time_since(time_us));
                     *old_position = position;

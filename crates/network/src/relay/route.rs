@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::ISOLATED_DELAY;
 use crate::message::{NodeId, Position};
 
 /// Smaller differences of delay are scheduling noise.
@@ -22,6 +23,13 @@ pub(crate) struct Route {
 /// Returns whether `delay` is clearly longer than `other`. `scale` multiplies the margin.
 pub(crate) fn is_clearly_longer(delay: Duration, other: Duration, scale: u32) -> bool {
     delay > (other.mul_f64(1.25)).saturating_add(DELAY_MARGIN.saturating_mul(scale))
+}
+
+impl Position {
+    /// Returns whether the producer at the root of the sender's path has no quorum.
+    pub(crate) fn is_isolated(&self) -> bool {
+        u128::from(self.path_delay_us) >= ISOLATED_DELAY.as_micros()
+    }
 }
 
 impl Route {
