@@ -30,6 +30,9 @@ pub use self::throughput::Throughput;
 use self::voter::{Baseline, Forecast, Voter};
 use crate::turn::BlockLimit;
 
+/// A late leader builds for two round trips under a backlog, and the next one starts a third later.
+const BLOCK_ROUND_TRIP_COUNT: u32 = 3;
+
 /// What the leader may do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StepDecision {
@@ -137,10 +140,26 @@ impl Capacity {
         }
     }
 
+    /// Returns the replay lag that a short turn adds, if its seal is `time_until_seal` away.
+    ///
+    /// A voter's queue must last until the next stream arrives, which is a round trip after its vote.
+    /// Every block may therefore hold the work of three round trips, however late it began. The queue
+    /// on the links gets no such slack, because it delays that vote.
+    pub fn get_replay_slack(&self, now: Uptime, time_until_seal: Duration) -> Duration {
+        let elapsed = now.saturating_sub(self.steps.publish_time.unwrap_or(now));
+        self.get_block_replay_time()
+            .saturating_sub(elapsed + time_until_seal)
+    }
+
+    fn get_block_replay_time(&self) -> Duration {
+        self.round_trip.min(LATE_VOTE_DELAY) * BLOCK_ROUND_TRIP_COUNT
+    }
+
     /// Returns how much the next step may add, if the seal is `time_until_seal` away.
     ///
     /// One long or large transaction can exceed it, and must not keep the slot's light ones out of the block.
     pub fn get_allowance(&self, now: Uptime, time_until_seal: Duration) -> StepDecision {
+        let replay_slack = self.get_replay_slack(now, time_until_seal).as_secs_f64();
         let (now, step_time) = (now.as_secs_f64(), STEP_TIME.as_secs_f64());
         // The allowed lag shrinks toward the seal, because what remains then delays the next leader.
         let max_lag = MAX_LAG.min(SEAL_LAG + time_until_seal / 2);
@@ -149,12 +168,14 @@ impl Capacity {
             let forecast = self.compute_forecast(voter, now);
             let deadline = (now + (max_lag + voter.slack).as_secs_f64())
                 .max(forecast.long_step_time + SEAL_LAG.as_secs_f64());
-            (deadline - forecast.replay_time.max(now), forecast)
+            let queue_time = (forecast.replay_time - replay_slack).max(forecast.delivery_time);
+            (deadline - queue_time.max(now), forecast)
         }));
         if let Some((free_time, forecast)) = self.select_quorum_item(&forecasts, |item| item.0)
             && *free_time < step_time
         {
-            let limit = match forecast.delivery_time > forecast.replay_time.midpoint(now) {
+            let replay_time = forecast.replay_time - replay_slack;
+            let limit = match forecast.delivery_time > replay_time.midpoint(now) {
                 true => BlockLimit::Link,
                 false => BlockLimit::Replay,
             };
@@ -218,6 +239,8 @@ impl Capacity {
         Baseline {
             replay_rate: self.replay_rate,
             throughput: self.throughput,
+            // A distant quorum's reports cover only the start of a stream, which one stall can dominate.
+            history_weight: SEAL_LAG.max(self.get_block_replay_time()),
         }
     }
 

@@ -437,7 +437,7 @@ fn allowed_lag_grows_with_the_round_trip_of_the_quorum_only() {
         ([Some(0), Some(160), Some(160)], 0, 240),
         ([Some(0), Some(160), Some(160)], 1, 80),
         ([None, Some(160), Some(160)], 0, 80),
-        ([Some(0), Some(9_000), Some(9_000)], 0, 300),
+        ([Some(0), Some(9_000), Some(9_000)], 0, 400),
     ] {
         let mut capacity = begin_stream(&names, 2);
         capacity.record_round_trips(|name| {
@@ -477,6 +477,79 @@ fn distant_slow_quorum_lags_by_at_most_its_slack() {
             "{slowdown}: {outcome:?}"
         );
     }
+}
+
+/// Returns a published stream whose only voter is `round_trip_ms` away, and replays as fast as this node executes.
+fn begin_distant_stream(round_trip_ms: u64) -> (Capacity, Name) {
+    let name = "p1".parse().unwrap();
+    let mut capacity = begin_stream(&[name], 1);
+    capacity.record_round_trips(|_| Some(Duration::from_millis(round_trip_ms)));
+    capacity.publish_stream(Uptime::ZERO);
+    (capacity, name)
+}
+
+#[test]
+fn short_turn_gets_three_round_trips_for_the_replay_and_none_for_the_links() {
+    // The step's cost in ms and its bytes, which take the assumed 4 MB/s. Either queue grows by 2 ms.
+    let (costly_step, large_step) = ((2, 0), (0, 8_000));
+    for (round_trip_ms, (cost_ms, byte_count), expected_limit, expected_queue_ms) in [
+        (0, costly_step, BlockLimit::Replay, 50),
+        (200, costly_step, BlockLimit::Replay, 50 + 100 + 600),
+        (200, large_step, BlockLimit::Link, 50 + 100),
+    ] {
+        let (mut capacity, name) = begin_distant_stream(round_trip_ms);
+        capacity.throughput = Throughput::measure([].iter(), 2);
+        capacity.record_throughput(name, capacity.throughput);
+        let mut step = Step::default();
+        let limit = loop {
+            if let StepDecision::Wait(_, limit) =
+                capacity.get_allowance(Uptime::ZERO, Duration::ZERO)
+            {
+                break limit;
+            }
+            step.entry_count += 1;
+            step.cost += Duration::from_millis(cost_ms);
+            step.byte_count += byte_count;
+            capacity.record_step(step);
+        };
+        let missing_ms = expected_queue_ms - 2 * step.entry_count as i64;
+        assert!(
+            limit == expected_limit && (0..=8).contains(&missing_ms),
+            "{round_trip_ms} ms: {limit:?} at {step:?}"
+        );
+    }
+}
+
+#[test]
+fn stall_at_the_start_of_a_stream_does_not_outweigh_a_distant_voters_earlier_streams() {
+    let (mut capacity, name) = begin_distant_stream(200);
+    let replay_rate = Some(ReplayRate {
+        elapsed_us: 400_000,
+        billed_us: 400_000,
+    });
+    let throughput = Throughput {
+        replay_rate,
+        ..Throughput::default()
+    };
+    capacity.record_throughput(name, throughput);
+    capacity.record_step(Step {
+        entry_count: 1,
+        billed_us: STEP_TIME.as_micros() as u64,
+        cost: STEP_TIME,
+        ..Step::default()
+    });
+    let progress = StreamProgress {
+        time_us: 100_000,
+        received_count: 1,
+        ..StreamProgress::default()
+    };
+    let report = VoterReport {
+        progress,
+        ..VoterReport::default()
+    };
+    capacity.record_report(name, report, Duration::from_millis(300));
+    let slowdown = capacity.get_quorum_slowdown();
+    assert!((1.0..1.5).contains(&slowdown), "{slowdown}");
 }
 
 #[test]

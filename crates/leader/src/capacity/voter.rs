@@ -12,14 +12,14 @@ use super::{ReplayRate, Throughput, VoterReport};
 /// A node that has measured nothing is taken to replay as fast as the leader executes. That counts
 /// as much as a measurement of this length.
 const ASSUMPTION_WEIGHT: Duration = STEP_TIME.checked_div(4).unwrap();
-/// Other leaders' streams count as at most this much of the current one.
-const MAX_HISTORY_WEIGHT: Duration = SEAL_LAG;
 
 /// What the leader has measured on itself.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Baseline {
     pub replay_rate: ReplayRate,
     pub throughput: Throughput,
+    /// Other leaders' streams count as at most this much of the current one.
+    pub history_weight: Duration,
 }
 
 pub(super) struct Voter {
@@ -154,7 +154,7 @@ impl Voter {
         let history = (self.stream.recent_replay_rate.map(|rate| (rate, 1.0)))
             .or(own.throughput.replay_rate.map(|rate| (rate, replay_ratio)));
         if let Some((rate, scale)) = history.filter(|_| totals.billed_us > 0) {
-            let time = (scale * rate.elapsed_us as f64 / 1e6).min(MAX_HISTORY_WEIGHT.as_secs_f64());
+            let time = (scale * rate.elapsed_us as f64 / 1e6).min(own.history_weight.as_secs_f64());
             let cost_per_bill = totals.cost.as_secs_f64() * 1e6 / totals.billed_us as f64;
             prior_time += time;
             prior_cost += time / (scale * rate.get_time_ratio()) * cost_per_bill;

@@ -54,6 +54,8 @@ pub(in crate::ledger) struct Build {
     execution_time: Duration,
     /// What has last held back a step since the draft.
     wait_reason: Option<BlockLimit>,
+    /// Whether a quorum's replay has held back the last step, and a later seal would allow no more.
+    is_replay_full: bool,
     /// The size of the entries at which the links end the current step.
     step_end_bytes: u64,
     /// What the links deliver by the seal, as of the current step.
@@ -62,6 +64,8 @@ pub(in crate::ledger) struct Build {
     has_backlog: bool,
     /// When a step last left none.
     drain_time: Uptime,
+    /// Whether that was the last step.
+    is_drained: bool,
     /// Whether the block takes no transaction, because too many earlier ones are not final.
     is_closed: bool,
     /// When the block stops taking optional scheduled calls, once it has started with them.
@@ -127,10 +131,12 @@ impl Build {
             totals: Step::default(),
             execution_time: Duration::ZERO,
             wait_reason: None,
+            is_replay_full: false,
             step_end_bytes: 0,
             deliverable_bytes: 0,
             has_backlog: false,
             drain_time: Uptime::ZERO,
+            is_drained: false,
             is_closed: false,
             scheduled_end_time: None,
         })
@@ -161,10 +167,14 @@ impl Build {
     pub fn execute_step(&mut self, seal_time: Uptime) -> Result<Uptime, LocalFault> {
         let start_time = self.timers.get_uptime();
         let time_until_seal = seal_time.saturating_sub(start_time);
+        self.is_drained = false;
         let allowance = {
             let capacity = self.feedback.capacity.lock();
             self.limits.update(&capacity);
-            capacity.get_allowance(start_time, time_until_seal)
+            let allowance = capacity.get_allowance(start_time, time_until_seal);
+            self.is_replay_full = matches!(allowance, StepDecision::Wait(_, BlockLimit::Replay))
+                && !(capacity.get_replay_slack(start_time, time_until_seal)).is_zero();
+            allowance
         };
         let time = match allowance {
             StepDecision::Execute {
@@ -210,7 +220,7 @@ impl Build {
         if has_settlements || self.has_backlog || self.has_waiting_arrivals() {
             return Ok(start_time);
         }
-        self.drain_time = self.timers.get_uptime();
+        (self.drain_time, self.is_drained) = (self.timers.get_uptime(), true);
         Ok(match self.source.scheduler.has_delayed_candidates() {
             true => start_time + STEP_TIME / 8,
             false => start_time + compute_pause(time_until_seal),
@@ -295,13 +305,16 @@ impl Build {
     /// Returns whether more is waiting than the arrivals of the last few milliseconds.
     pub fn is_behind(&mut self) -> bool {
         const MIN_BACKLOG_COUNT: usize = 32;
-        if self.is_full() {
+        if self.is_full() || self.is_replay_full {
             return false;
         }
         if self.has_backlog {
             return true;
         }
-        self.source.collect_arrivals();
+        // What has arrived during that step is no backlog, however high the rate.
+        if !self.is_drained {
+            self.source.collect_arrivals();
+        }
         self.source.get_backlog_count() >= MIN_BACKLOG_COUNT
     }
 
