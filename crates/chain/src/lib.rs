@@ -14,6 +14,7 @@
 )]
 
 mod abi_check;
+mod arena;
 mod authorization;
 mod batch;
 mod block_state;

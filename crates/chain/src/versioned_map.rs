@@ -16,6 +16,8 @@ use meterchain_state::{KeyPath, State, StateReader};
 use meterchain_types::LocalFault;
 use smallvec::SmallVec;
 
+use crate::arena::Arena;
+
 /// Usual values are stored inline, because each pointer would cost a cache miss.
 pub(crate) const INLINE_VALUE_BYTES: usize = 88;
 /// The limit on the copies of longer parent values. Further ones are read from the parent each time.
@@ -130,8 +132,8 @@ pub(crate) struct VersionedMap {
     hasher: RandomState,
     /// The length is a power of two. Colliding keys form a trie, so the table is never resized.
     root_links: Box<[AtomicU32]>,
-    nodes: CachePadded<boxcar::Vec<KeyNode>>,
-    write_log: CachePadded<boxcar::Vec<Write>>,
+    nodes: Arena<KeyNode>,
+    write_log: Arena<Write>,
     cached_bytes: CachePadded<AtomicUsize>,
 }
 
@@ -158,14 +160,15 @@ impl VersionedMap {
         Self {
             hasher: RandomState::new(),
             root_links: (0..root_count).map(|_| AtomicU32::new(0)).collect(),
-            nodes: CachePadded::default(),
-            write_log: CachePadded::default(),
+            nodes: Arena::new(),
+            write_log: Arena::new(),
             cached_bytes: CachePadded::default(),
         }
     }
 
+    /// Returns a close bound on the number of keys.
     pub fn count_keys(&self) -> usize {
-        self.nodes.count()
+        self.nodes.count_slots()
     }
 
     fn get_node(&self, id: KeyId) -> &KeyNode {
