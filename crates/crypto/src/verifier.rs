@@ -9,7 +9,7 @@ use crate::batch::{KeyCaches, SignatureBackend, verify_batch};
 use crate::verify_authorization;
 
 /// A smaller batch is not split across threads, because its fixed cost would dominate.
-const MIN_BATCH_SIZE: usize = 128;
+const MIN_BATCH_SIZE: usize = 384;
 /// A larger batch gains little, and makes an invalid signature more expensive to find.
 const MAX_BATCH_SIZE: usize = 1_024;
 
