@@ -17,7 +17,7 @@ use crate::resources::NodeListener;
 use crate::stream::StreamFeedback;
 
 pub(crate) enum Commit {
-    /// A valid block that this node may vote to finalize once it is on disk.
+    /// A block whose body matches its header. This node votes to finalize it only once it is on disk.
     Candidate(Block),
     /// Consecutive final blocks with their states. The last block has a certificate.
     Final(Vec<(FinalBlock, ChainState)>),

@@ -104,7 +104,13 @@ impl SignatureStage {
                     entries: verified,
                 }
             }
-            StreamEvent::Sealed(block) => StreamEvent::Sealed(block),
+            StreamEvent::Sealed {
+                block,
+                has_matching_body,
+            } => StreamEvent::Sealed {
+                block,
+                has_matching_body,
+            },
         })
     }
 

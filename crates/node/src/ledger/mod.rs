@@ -272,9 +272,16 @@ impl Ledger {
                 self.replays.add_entries(position, offset, entries);
                 Ok(())
             }
-            StreamEvent::Sealed(block) => {
+            StreamEvent::Sealed {
+                block,
+                has_matching_body,
+            } => {
                 self.replays.seal_stream(&block);
-                self.fork_choice.add_block(block, false)
+                self.fork_choice.add_block(block.clone(), false)?;
+                if has_matching_body {
+                    self.store_beside_replay(block);
+                }
+                Ok(())
             }
         }
     }
@@ -341,7 +348,8 @@ impl Ledger {
                 .max(self.fork_choice.get_unapplied_certificate_count() as u64),
         );
         let is_behind = self.block_sync.get_status() > SyncStatus::Current;
-        self.services.history.set_packing_deferred(is_behind);
+        // The parent becomes final early in a turn, and packing it would take cores from the build.
+        (self.services.history).set_packing_deferred(is_behind || self.build.is_some());
         let is_far_behind = self.block_sync.get_status() >= SyncStatus::Behind;
         let update =
             (self.fork_choice).update_progress(&self.services.progress.borrow(), is_far_behind);

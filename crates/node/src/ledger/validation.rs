@@ -84,15 +84,30 @@ impl Ledger {
         Ok(true)
     }
 
+    /// Starts syncing `block`, whose body matches its header, so that a vote to finalize it waits for the
+    /// longer of its replay and the disk instead of both.
+    pub(super) fn store_beside_replay(&mut self, block: Block) {
+        if self.is_ready_to_store()
+            && let Ok(permit) = self.services.committer.try_reserve()
+            && self.fork_choice.try_store_early(&block)
+        {
+            permit.send(Commit::Candidate(block));
+        }
+    }
+
+    /// Returns whether neither the replay nor the disk is behind.
+    fn is_ready_to_store(&self) -> bool {
+        let committer = &self.services.committer;
+        self.fork_choice.get_unapplied_certificate_count() == 0
+            && committer.capacity() == committer.max_capacity()
+    }
+
     /// Records `block` as valid, and starts syncing it to disk.
     pub(super) async fn accept_block(&mut self, block: Block, state: ChainState) {
         debug!(view = block.header.view, "accepted a block");
         // A follower needs no vote, but its certificate then has less to sync. It spends a second
         // sync on that only while it waits for the certificate and its disk keeps up.
-        let committer = &self.services.committer;
-        let should_store = self.services.mesh.is_some()
-            || (self.fork_choice.get_unapplied_certificate_count() == 0
-                && committer.capacity() == committer.max_capacity());
+        let should_store = self.services.mesh.is_some() || self.is_ready_to_store();
         if self.fork_choice.record_valid_block(block.clone(), state) && should_store {
             self.send_commit(Commit::Candidate(block)).await;
         }

@@ -50,7 +50,7 @@ impl Assembly {
     }
 
     /// Hashes each chunk on arrival, so that [`Self::get_verified_block`] has no work left when the
-    /// certificate arrives.
+    /// seal arrives.
     pub fn with_verification(mut self, rules: &Rules) -> Self {
         self.hasher = Some(BodyHasher::new(rules));
         self
@@ -111,11 +111,15 @@ impl Assembly {
         if let Some((header, chunk_count)) = &self.seal
             && *chunk_count == self.next_index
         {
-            self.block = Some(Block {
+            let block = Block {
                 header: header.clone(),
                 entries: Arc::new(std::mem::take(&mut self.entries)),
+            };
+            self.block = Some(block.clone());
+            return Some(StreamEvent::Sealed {
+                block,
+                has_matching_body: self.get_verified_block().is_some(),
             });
-            return self.block.clone().map(StreamEvent::Sealed);
         }
         let (digest, chunk) = self.early_chunks.remove(&self.next_index)?;
         if chunk.previous_digest != self.previous_digest {
@@ -184,7 +188,7 @@ mod tests {
         std::iter::from_fn(|| assembly.poll_event())
             .filter_map(|event| match event {
                 StreamEvent::Entries { offset, .. } => Some(offset),
-                StreamEvent::Sealed(_) => None,
+                StreamEvent::Sealed { .. } => None,
             })
             .collect()
     }

@@ -45,8 +45,12 @@ pub(crate) enum StreamEvent<Entries> {
         offset: usize,
         entries: Entries,
     },
-    /// The header with all streamed entries, which may differ from those that it commits to.
-    Sealed(Block),
+    /// The header with all streamed entries.
+    Sealed {
+        block: Block,
+        /// Whether they are known to be those that it commits to.
+        has_matching_body: bool,
+    },
 }
 
 pub(crate) struct StreamReceiver {
@@ -219,7 +223,7 @@ impl StreamReceiver {
                     StreamEvent::Entries {
                         offset, entries, ..
                     } => (self.feedback).record_arrival(mesh, leader, round, *offset, entries),
-                    StreamEvent::Sealed(block) => {
+                    StreamEvent::Sealed { block, .. } => {
                         mesh.status.record_block(round.epoch, round.view);
                         (self.ledger).send(LedgerMessage::StreamCompleted(block.header.clone()));
                     }
@@ -442,23 +446,19 @@ impl StreamReceiver {
         .then(|| {
             self.assemblies.entry(position.round()).or_insert_with(|| {
                 let assembly = Assembly::new(position, progress.epoch.parameters.max_block_bytes);
-                let own_key = (self.mesh.as_ref()).map(|mesh| mesh.keys.signing_key().public_key());
-                let mut producers = progress.epoch.producers.iter();
-                // Only a follower passes a block on before it has replayed it.
-                let is_producer = producers.any(|producer| Some(producer.public_key) == own_key);
                 match progress.epoch.get_rules() {
-                    Ok(rules) if !is_producer => assembly.with_verification(rules),
-                    _ => assembly,
+                    Ok(rules) => assembly.with_verification(rules),
+                    Err(_) => assembly,
                 }
             })
         })
     }
 
     fn accept_certificate(&mut self, certificate: Certificate) {
-        let epoch: Arc<EpochConfig> = self.progress.borrow().epoch.clone();
+        let config: Arc<EpochConfig> = self.progress.borrow().epoch.clone();
         let incarnation =
-            (self.network.get_lineage()).get_vote_incarnation(&epoch, certificate.view);
-        if let Err(error) = verify_certificate(&self.chain_id, incarnation, &epoch, &certificate) {
+            (self.network.get_lineage()).get_vote_incarnation(&config, certificate.view);
+        if let Err(error) = verify_certificate(&self.chain_id, incarnation, &config, &certificate) {
             return debug!(%error, "dropped a certificate from the relay parent");
         }
         self.ledger
@@ -466,6 +466,10 @@ impl StreamReceiver {
         let (epoch, view) = (certificate.epoch, certificate.view);
         let previous_round = self.certified_round;
         self.certified_round = self.certified_round.max(Some(Round { epoch, view }));
+        // Only a follower passes a block on before it has replayed it.
+        if (self.mesh.as_ref()).is_some_and(|mesh| mesh.get_own_name(&config).is_some()) {
+            return;
+        }
         // The certificate also covers the ancestors that had none of their own.
         let (mut blocks, mut block_id) = (Vec::new(), certificate.block_id);
         let mut certificate = Some(certificate);

@@ -167,6 +167,7 @@ impl ForkChoice {
             self.tree.advance_final_block(state.clone());
         }
         (self.accepted_block_count, self.accepted_bytes) = (0, 0);
+        self.early_stored_count = 0;
         let abandoned_depths = (last_block.iter())
             .map(|(_, state)| self.tree.finalize(state.clone()))
             .filter(|depth| *depth > 0)

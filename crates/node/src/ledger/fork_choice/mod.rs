@@ -55,6 +55,8 @@ pub(super) struct ForkChoice {
     accepted_block_count: usize,
     /// Their size, without the first [`USUAL_PENDING_BLOCK_COUNT`].
     accepted_bytes: usize,
+    /// The blocks that were stored before their verdicts since the last finalization.
+    early_stored_count: usize,
 }
 
 impl ForkChoice {
@@ -68,6 +70,7 @@ impl ForkChoice {
             queries: Vec::new(),
             accepted_block_count: 0,
             accepted_bytes: 0,
+            early_stored_count: 0,
         }
     }
 
@@ -112,7 +115,26 @@ impl ForkChoice {
         self.tree.remove(block_id);
     }
 
-    /// Returns whether the block can still become final and is not on disk yet.
+    /// Returns whether to store `block` beside its replay, and if so counts it as sent to the committer.
+    /// Its body must match its header, and [`Self::add_block`] must have got it.
+    ///
+    /// It can turn out to be invalid or skipped, so only a few are stored while nothing becomes final.
+    pub fn try_store_early(&mut self, block: &Block) -> bool {
+        if self.early_stored_count < USUAL_PENDING_BLOCK_COUNT
+            && self.tree.get_state(&block.header.parent_id).is_some()
+            && let Some(node) = self.tree.get_node_mut(&block.id())
+            && Arc::ptr_eq(&node.block.entries, &block.entries)
+            && matches!(node.verdict, Verdict::Pending)
+            && !node.is_stored_early
+        {
+            node.is_stored_early = true;
+            self.early_stored_count += 1;
+            return true;
+        }
+        false
+    }
+
+    /// Returns whether the block can still become final and has not been sent to the committer.
     pub fn record_valid_block(&mut self, block: Block, state: ChainState) -> bool {
         let block_id = block.id();
         self.tree.insert(block, false);
@@ -122,7 +144,7 @@ impl ForkChoice {
             if self.accepted_block_count > USUAL_PENDING_BLOCK_COUNT {
                 self.accepted_bytes += get_encoded_length(&node.block);
             }
-            !node.is_durable
+            !node.is_durable && !node.is_stored_early
         })
     }
 

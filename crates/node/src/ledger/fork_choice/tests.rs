@@ -311,6 +311,45 @@ fn blocks_of_skipped_views_count_as_pending_until_a_finalization() {
     assert!(!fork_choice.has_pending_bytes(&first.id(), min_bytes));
 }
 
+#[test]
+fn block_stored_beside_its_replay_is_certified_only_once_valid_and_durable() {
+    for is_disk_first in [false, true] {
+        let (branch, mut fork_choice) = (build_branch(0, 1), create_fork_choice(&[]));
+        let (block, state) = (&branch[0].0.block, &branch[0].1);
+        fork_choice.add_block(block.clone(), false).unwrap();
+        assert!(fork_choice.try_store_early(block) && !fork_choice.try_store_early(block));
+        let answers = [is_disk_first, !is_disk_first].map(|is_disk_step| {
+            match is_disk_step {
+                true => fork_choice.record_stored_block(&block.id()),
+                false => assert!(!fork_choice.record_valid_block(block.clone(), state.clone())),
+            }
+            query_block(&mut fork_choice, block, QueryKind::Certify(create_round(1)))
+        });
+        assert_eq!(answers, [None, Some(true)]);
+    }
+}
+
+#[test]
+fn only_two_children_of_valid_blocks_are_stored_early_until_a_finalization() {
+    let mut fork_choice = create_fork_choice(&[]);
+    let branches = Vec::from_iter((0..3).map(|index| build_branch(index, 2)));
+    let store_block = |fork_choice: &mut ForkChoice, block: &Block| {
+        fork_choice.add_block(block.clone(), false).unwrap();
+        fork_choice.try_store_early(block)
+    };
+    let child = &branches[0][1].0.block;
+    assert!(!store_block(&mut fork_choice, child));
+    let results = (branches.iter()).map(|branch| store_block(&mut fork_choice, &branch[0].0.block));
+    assert!(results.eq([true, true, false]));
+    fork_choice.finalize_blocks(branches[0][..1].to_vec());
+    // The tree can hold another peer's copy, whose body nobody has compared with the header.
+    let copy = Block {
+        entries: Arc::new(child.entries.to_vec()),
+        ..child.clone()
+    };
+    assert!(!store_block(&mut fork_choice, &copy) && store_block(&mut fork_choice, child));
+}
+
 /// Asks `question` about `block` at its block time, and returns the answer if there is one.
 fn query_block(fork_choice: &mut ForkChoice, block: &Block, question: QueryKind) -> Option<bool> {
     let (reply, mut receiver) = oneshot::channel();

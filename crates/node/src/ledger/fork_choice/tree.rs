@@ -22,6 +22,8 @@ pub(super) struct TreeNode {
     pub verdict: Verdict,
     /// Whether the block is synced to this node's disk.
     pub is_durable: bool,
+    /// Whether the committer got the block before its verdict.
+    pub is_stored_early: bool,
     /// Whether the block came from the disk or its replay was cancelled. It then gets a verdict only
     /// if something waits for one.
     pub is_deferred: bool,
@@ -97,6 +99,7 @@ impl BlockTree {
                 block,
                 verdict: Verdict::Pending,
                 is_durable,
+                is_stored_early: false,
                 is_deferred: is_durable,
             });
         }
