@@ -55,7 +55,7 @@ impl Mempool {
     pub fn apply_final(&self, block: &Block, state: &ChainState) {
         let entries = block.entries.iter();
         let ids: Vec<_> = entries.map(|entry| entry.transaction.id()).collect();
-        let changed_accounts = list_changed_accounts(block);
+        let changed_accounts = list_changed_accounts(block, &self.pool.read().entries);
         let finalization = self.finalization.write();
         let mut pool = self.pool.write();
         let height_step = block

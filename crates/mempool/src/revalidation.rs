@@ -10,17 +10,18 @@ use crate::entries::Entries;
 /// An entry's transaction and its spare copy.
 type Copies = (SignedTransaction, Option<SignedTransaction>);
 
-/// Returns the accounts whose keys or ban `block` has changed, or whose debt it has raised or partly repaid.
-pub(crate) fn list_changed_accounts(block: &Block) -> HashSet<Name> {
+/// Returns the accounts whose keys, ban or allowance `block` has changed, or whose debt it can have raised.
+/// A debt that it can have repaid matters only for the senders of invalid entries of `pool_entries`.
+pub(crate) fn list_changed_accounts(block: &Block, pool_entries: &Entries) -> HashSet<Name> {
     let entries = block.entries.iter().filter(|entry| {
         entry.transaction.contract == Name::SYSTEM && entry.receipt.outcome() == Outcome::Executed
     });
     let transactions = entries.map(|entry| &entry.transaction);
     let accounts = transactions.filter_map(|transaction| {
         match SystemAction::decode(&transaction.action, &transaction.args).ok()? {
-            SystemAction::SetKeys { account, .. } | SystemAction::SetBanned { account, .. } => {
-                Some(account)
-            }
+            SystemAction::SetKeys { account, .. }
+            | SystemAction::SetBanned { account, .. }
+            | SystemAction::SetAllowance { account, .. } => Some(account),
             SystemAction::AddKey { .. } | SystemAction::RemoveKey { .. } => {
                 Some(transaction.sender)
             }
@@ -28,11 +29,14 @@ pub(crate) fn list_changed_accounts(block: &Block) -> HashSet<Name> {
         }
     });
     let has_debts = (block.header.get_rules()).is_ok_and(|rules| !rules.has_sender_overdrafts);
-    let full_bills = (block.entries.iter().take_while(|_| has_debts)).filter(|entry| {
+    let invalidated = pool_entries.iter_invalidated().take_while(|_| has_debts);
+    let held_senders = HashSet::from_iter(invalidated.map(|transaction| transaction.sender));
+    let debt_entries = (block.entries.iter().take_while(|_| has_debts)).filter(|entry| {
         entry.receipt.cpu_us == entry.transaction.max_cpu_us && !entry.transaction.is_unsigned()
+            || held_senders.contains(&entry.transaction.sender)
     });
     accounts
-        .chain(full_bills.map(|entry| entry.transaction.sender))
+        .chain(debt_entries.map(|entry| entry.transaction.sender))
         .collect()
 }
 

@@ -186,20 +186,51 @@ fn spare_copy_outlasts_a_ban() {
     }
 }
 
-#[test]
-fn calls_that_a_new_debt_holds_back_release_their_bills_under_version_5() {
+fn sign_limited_call(node: &TestNode, action: &str, max_cpu_us: u64) -> SignedTransaction {
+    node.sign_modified(LIMITED_PLAYER, |body| {
+        (body.action, body.max_cpu_us) = (action.parse().unwrap(), max_cpu_us);
+    })
+}
+
+/// Returns a node on version 5 at which a debt of [`LIMITED_PLAYER`] holds back some of ten calls,
+/// and their number.
+fn create_indebted_node(allowance_us: u64) -> (TestNode, usize) {
     let mut node = TestNode::with_genesis(MempoolConfig::default(), |genesis| {
         genesis.protocol_version = 5;
-        genesis.accounts[LIMITED_PLAYER].allowance_us = 1_000;
+        genesis.accounts[LIMITED_PLAYER].allowance_us = allowance_us;
     });
-    let sign_call = |node: &TestNode, action: &str, max_cpu_us| {
-        node.sign_modified(LIMITED_PLAYER, |body| {
-            (body.action, body.max_cpu_us) = (action.parse().unwrap(), max_cpu_us);
-        })
-    };
-    let calls = [(); 10].map(|()| sign_call(&node, "write_large", 100));
+    let calls = [(); 10].map(|()| sign_limited_call(&node, "write_large", 100));
     submit_pending(&node, &calls);
     let block = node.finalize_block(node.build_block(&node.final_state, 1, &calls));
-    assert_eq!(block.entries.len(), 2);
-    submit_pending(&node, &[sign_call(&node, "play", 700)]);
+    assert_eq!(node.mempool.get_status().pending_count, 0);
+    (node, calls.len() - block.entries.len())
+}
+
+#[test]
+fn calls_that_a_new_debt_holds_back_release_their_bills_under_version_5() {
+    let (node, held_count) = create_indebted_node(1_000);
+    assert_eq!(held_count, 8);
+    submit_pending(&node, &[sign_limited_call(&node, "play", 700)]);
+}
+
+#[test]
+fn calls_that_a_debt_holds_back_return_when_one_call_repays_it() {
+    let (mut node, held_count) = create_indebted_node(4_000);
+    let repayment = [sign_limited_call(&node, "play", 3_000)];
+    let block = node.finalize_block(node.build_block(&node.final_state, 1, &repayment));
+    assert!(block.entries[0].receipt.cpu_us < 3_000);
+    assert!(held_count > 0);
+    assert_eq!(node.mempool.get_status().pending_count, held_count);
+}
+
+#[test]
+fn calls_that_a_debt_holds_back_return_when_the_allowance_is_raised() {
+    let (mut node, held_count) = create_indebted_node(4_000);
+    let action = SystemAction::SetAllowance {
+        account: get_player_name(LIMITED_PLAYER),
+        allowance_us: 100_000,
+    };
+    node.execute_system_action(Name::OPERATOR, action);
+    assert!(held_count > 0);
+    assert_eq!(node.mempool.get_status().pending_count, held_count);
 }
