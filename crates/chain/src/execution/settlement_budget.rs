@@ -18,7 +18,7 @@ use crate::records::{read_account, read_draw_limit};
 use crate::shared_sums::AllowanceCheck;
 use crate::transaction_state::TransactionState;
 
-/// Returns what retries and fuel beyond `max_fuel` leave of `window`: the allowance for the largest
+/// Returns what failed attempts, retries and fuel beyond `max_fuel` leave of `window`: the allowance for the largest
 /// deployment, which repairs them, or half of it if that is less.
 fn compute_reserved_us(rules: &Rules, window: &UsageWindow) -> u64 {
     let deployment_us = (rules.resources.as_ref()).map_or(0, |rules| rules.system_extra_us);
@@ -46,6 +46,8 @@ pub(super) struct SettlementBudget {
     prepaid_us: u64,
     /// Whether the contract pays for the rest.
     has_allowance: bool,
+    /// Whether it does so for a failed attempt too, which would otherwise use up the allowance for its repair.
+    has_reserve: bool,
 }
 
 impl SettlementBudget {
@@ -86,6 +88,7 @@ impl SettlementBudget {
             max_fuel: terms.max_fuel.max(sponsored_fuel).min(highest_fuel),
             prepaid_us: compute_prepaid_us(environment, transaction, terms),
             has_allowance,
+            has_reserve,
         }))
     }
 
@@ -101,16 +104,12 @@ impl SettlementBudget {
     ) -> Result<(), LocalFault> {
         let resource_us = u64::from(receipt.resource_us);
         let cost_us = compute_fuel_us(environment, receipt.fuel).max(resource_us);
-        receipt.resource_us = match self.has_allowance {
-            true => (cost_us.saturating_sub(self.prepaid_us).try_into()).unwrap_or(u32::MAX),
-            false => 0,
-        };
-        if receipt.error_code.is_some() {
-            return Ok(());
-        }
-        if !self.has_allowance && resource_us > self.prepaid_us {
+        let has_executed = receipt.error_code.is_none();
+        if has_executed && !self.has_allowance && resource_us > self.prepaid_us {
             receipt.record_failure(ErrorCode::ResourcesExceeded);
-        } else if (storage_deltas.total.get(contract)).is_some_and(|delta| *delta > 0) {
+        } else if has_executed
+            && (storage_deltas.total.get(contract)).is_some_and(|delta| *delta > 0)
+        {
             // As after an immediate draw, one action can pass the quota.
             match check_quota(state, contract, 0) {
                 Ok(_) => {}
@@ -118,6 +117,11 @@ impl SettlementBudget {
                 Err(Halt::Fault(fault)) => return Err(fault),
             }
         }
+        let is_charged = self.has_reserve || self.has_allowance && receipt.error_code.is_none();
+        receipt.resource_us = match is_charged {
+            true => (cost_us.saturating_sub(self.prepaid_us).try_into()).unwrap_or(u32::MAX),
+            false => 0,
+        };
         Ok(())
     }
 }

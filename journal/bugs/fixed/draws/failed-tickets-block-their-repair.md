@@ -8,7 +8,7 @@ In another run, one player's 1,000 looping tickets used up the contract's 10 s. 
 **Cause.** Failed tickets counted in the storage usage, and a retry needed only some allowance.
 
 **Fix.** Their size is a record of its own, which only the commit adds to the usage. A first attempt gave them a limit of their own, which let in more stakes than the quota had room to pay. Retries leave the account the 4 s of the largest deployment, or half of its allowance.
-The tester then drained the reserve with first attempts, so fuel beyond `max_fuel` needs it too. Their bytes and cold keys do not, because players can keep a sponsor near exhaustion, and its ordinary prizes would then wait.
+The tester then drained the reserve with first attempts, so fuel beyond `max_fuel` needs it too. Their bytes and cold keys do not, because players can keep a sponsor near exhaustion, and its ordinary prizes would then wait. [Only attempts that execute](failed-reads-use-up-repair-reserve.md) pay for them there.
 
 **Cost.** A commit reads one more key. After a repair, retries wait until the account has its reserve again.
 

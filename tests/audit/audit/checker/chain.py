@@ -257,7 +257,7 @@ class ChainModel:
             can_retry = window.get_available_us(header.slot) > reserved_us
         self.tickets.apply_draw_entry(header, transaction, terms, receipt, has_allowance=can_retry)
         charge_us = 0
-        if has_allowance:
+        if can_retry or (has_allowance and receipt.error_code is None):
             resource_us, epoch = compute_resource_us(transaction, receipt, 0), self.epochs.current
             charge_us = compute_settlement_charge_us(
                 epoch, transaction, terms, receipt, resource_us

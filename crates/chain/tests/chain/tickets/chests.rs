@@ -10,6 +10,12 @@ pub const INDEX_INCOMPLETE: &str = "(call $abort (i32.const 4000000007))";
 /// Several times the `max_fuel` of a ticket.
 pub const LONG_LOOP: &str = "(call $spin (i32.const 200000))";
 pub const ENDLESS_LOOP: &str = "(loop (br 0))";
+/// Reads 24 cold keys within `max_fuel`, and aborts.
+pub const READS_AND_ABORT: &str = "(loop
+    (i32.store (i32.const 200) (local.tee $length (i32.add (i32.load (i32.const 200)) (i32.const 1))))
+    (drop (call $get_row (i32.const 200) (i32.const 4) (i32.const 32) (i32.const 8)))
+    (br_if 0 (i32.lt_u (local.get $length) (i32.const 24))))
+  (call $abort (i32.const 2))";
 pub const LARGE_EVENT: &str =
     "(call $emit_event (i32.const 0) (i32.const 4) (i32.const 1024) (i32.const 4000))";
 pub const LARGE_ROW: &str =

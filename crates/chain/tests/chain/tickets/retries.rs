@@ -208,6 +208,18 @@ fn settlements_wait_in_their_order_while_an_index_is_incomplete() {
 }
 
 #[test]
+#[should_panic(expected = "unpaid stakes")]
+fn known_issue_failed_settlement_of_version_5_is_paid_after_a_repair() {
+    let mut chain = Chests::from_action(ABORT).create_chain(Rules::V5);
+    chain.append_block(&sign_purchases(&chain, 1));
+    chain.append_settling_block(&[]);
+    upgrade_contract(&mut chain, Chests::default());
+    chain.next_slot += 100;
+    chain.append_settling_block(&[]);
+    assert_eq!(count_stakes(&chain), [1, 1], "unpaid stakes");
+}
+
+#[test]
 fn ticket_of_version_5_is_kept_after_the_upgrade_to_version_6() {
     let mut chain = Chests::from_action(OVERFLOW).create_chain(Rules::V5);
     let epoch = &chain.head.epoch;
@@ -254,16 +266,21 @@ fn failed_tickets_stop_commits_at_their_limit_but_not_their_own_retries() {
 
 #[test]
 fn retries_leave_the_allowance_for_a_repair() {
-    check_reserve_for_repair(2);
+    check_reserve_for_repair(ENDLESS_LOOP, 2);
 }
 
 #[test]
 fn first_attempts_leave_the_allowance_for_a_repair() {
-    check_reserve_for_repair(20);
+    check_reserve_for_repair(ENDLESS_LOOP, 20);
 }
 
-fn check_reserve_for_repair(ticket_count: usize) {
-    let mut chain = Chests::from_action(ENDLESS_LOOP).create_chain(Rules::LATEST);
+#[test]
+fn resources_of_failed_attempts_leave_the_allowance_for_a_repair() {
+    check_reserve_for_repair(READS_AND_ABORT, 100);
+}
+
+fn check_reserve_for_repair(failure: &'static str, ticket_count: usize) {
+    let mut chain = Chests::from_action(failure).create_chain(Rules::LATEST);
     let (account, allowance_us) = (parse_name("chests"), 20_000);
     chain.run_system_action(
         "operator",
