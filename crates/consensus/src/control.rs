@@ -11,6 +11,7 @@ use commonware_p2p::authenticated::lookup::Oracle;
 use commonware_p2p::{Blocker, Recipients};
 use commonware_runtime::{Clock, IoBufs, Spawner};
 use commonware_utils::ordered::Set;
+use meterchain_metering::compute_max_draw_fuel;
 use meterchain_platform::{Clocks, NodeEvent, emit_event};
 use meterchain_types::{Version, decode, encode};
 use tokio::sync::{OwnedMutexGuard, mpsc};
@@ -214,7 +215,9 @@ impl<A: Application> ControlActor<A> {
                 () = &mut timer => {
                     self.sender.send(&Recipients::All, Body::Heartbeat { reserved: 0 });
                     self.sender.send(&Recipients::All, Body::ClockRequest { request_time_us: read_clock_us() });
-                    if let Some(fuel) = self.status.get_own_draw_fuel() {
+                    let fuel = compute_max_draw_fuel(self.clocks.cpu.get_operation_times());
+                    self.status.share_draw_fuel(fuel);
+                    if self.status.is_draw_fuel_limited(fuel) {
                         self.sender.send(&Recipients::All, Body::DrawCapacity { fuel });
                     }
                     if !self.status.can_vote() {

@@ -10,6 +10,7 @@ mod clock_floor;
 mod clock_offset;
 mod config;
 pub mod control;
+mod draw_capacity;
 mod driver;
 mod duplicate_key;
 mod elector;

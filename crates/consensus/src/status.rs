@@ -8,11 +8,13 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_runtime::Clock;
 use meterchain_crypto::get_quorum;
 use meterchain_platform::{PeerFilter, WallClock};
-use meterchain_types::{EpochConfig, LeaderSchedule, Name, Rules};
+use meterchain_types::timing::TICK;
+use meterchain_types::{EpochConfig, LeaderSchedule, Name};
 use parking_lot::Mutex;
 
 use crate::clock_offset::{AgreedTime, CorrectedClock, PeerClock, read_monotonic_us};
 use crate::control::StatusPosition;
+use crate::draw_capacity::LargestReservation;
 use crate::mesh::Connection;
 use crate::turns::{TurnMonitor, Turns};
 use crate::{ConsensusConfig, ProducerReport};
@@ -22,7 +24,7 @@ use crate::{ConsensusConfig, ProducerReport};
 pub(crate) const HEARTBEAT_MS: u64 = 500;
 /// The silent ticks after which a connection is closed and dialled again. After an outage, TCP's
 /// retransmission backoff would otherwise delay recovery by up to the length of the outage.
-const RECONNECT_TICKS: u64 = 6;
+pub(crate) const RECONNECT_TICKS: u64 = 6;
 /// The ticks without a message after which a peer is inactive, and no longer chosen for any job.
 const ACTIVE_TICKS: u64 = 4;
 /// The ticks for which a peer counts as not voting after it has shown that.
@@ -90,7 +92,6 @@ struct State {
     head_round: (u64, u64),
     /// The position of this producer's last status.
     status_position: StatusPosition,
-    max_draw_fuel: Option<u64>,
 }
 
 impl State {
@@ -303,26 +304,38 @@ impl ConsensusStatus {
         state.share_head_round();
     }
 
-    /// Takes the most fuel after a draw that this producer is fast enough for, and tells its peers. Returns
-    /// the most that a quorum of active producers, this one among them, is fast enough for.
+    /// Takes the most fuel after a draw that this producer is fast enough for, and updates the timeouts.
+    /// Returns the largest reservation that it may admit as leader.
     pub fn share_draw_fuel(&self, own_fuel: u64) -> u64 {
-        let mut state = self.state.lock();
-        state.max_draw_fuel = Some(own_fuel);
-        let peers = (state.peers.values()).filter(|peer| peer.is_active(state.tick));
-        let mut fuels = Vec::from_iter(peers.map(|peer| {
+        let state = self.state.lock();
+        let Some((epoch, turns)) = &state.turns else {
+            return own_fuel;
+        };
+        let largest = LargestReservation::from_epoch(epoch);
+        let get_fuel = |peer: &Peer| {
             let report =
                 (peer.max_draw_fuel).filter(|(_, tick)| state.tick - tick <= RECONNECT_TICKS);
             report.map_or(u64::MAX, |(fuel, _)| fuel)
-        }));
+        };
+        let peers = (state.peers.values()).filter(|peer| peer.is_active(state.tick));
+        let mut fuels = Vec::from_iter(peers.map(get_fuel).chain([own_fuel]));
         fuels.sort_unstable_by(|left, right| right.cmp(left));
-        fuels.truncate(get_quorum(state.peers.len() + 1) - 1);
-        fuels.into_iter().fold(own_fuel, u64::min)
+        fuels.truncate(get_quorum(state.peers.len() + 1));
+        let quorum_fuel = fuels.into_iter().fold(u64::MAX, u64::min);
+        turns.update(|monitor, _| {
+            monitor.counted_tick = largest.scale_duration(TICK, quorum_fuel);
+            for peer in state.peers.values() {
+                (monitor.liveness).set_throttled(peer.index, largest.is_throttled(get_fuel(peer)));
+            }
+        });
+        largest.compute_admitted_fuel(own_fuel, quorum_fuel)
     }
 
-    /// Returns what [`Self::share_draw_fuel`] has taken, unless that allows every valid reservation.
-    pub(crate) fn get_own_draw_fuel(&self) -> Option<u64> {
-        let ceiling = Rules::LATEST.engine.draw_limits?.ceiling?;
-        (self.state.lock().max_draw_fuel).filter(|fuel| *fuel < ceiling.fuel)
+    /// Returns whether some valid reservation exceeds `own_fuel`, which the peers must then know.
+    pub(crate) fn is_draw_fuel_limited(&self, own_fuel: u64) -> bool {
+        (self.state.lock().turns.as_ref()).is_some_and(|(epoch, _)| {
+            LargestReservation::from_epoch(epoch).exceeds_capacity(own_fuel)
+        })
     }
 
     pub(crate) fn record_draw_fuel(&self, key: &PublicKey, fuel: u64) {

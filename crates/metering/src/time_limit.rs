@@ -66,7 +66,7 @@ pub fn compute_draw_allowance_ns(fuel: u64, assumes_slowest_code: bool) -> u64 {
 }
 
 /// Returns the most fuel after a draw whose slowest use, on a machine with `times`, keeps its view
-/// within the timeout.
+/// within the unextended timeout.
 pub fn compute_max_draw_fuel(times: OperationTimes) -> u64 {
     let read_ns = times.read_time.as_nanos().checked_div(FUEL_PER_READ);
     let ns_per_fuel = times.load_time.as_nanos().max(read_ns.unwrap_or(0));

@@ -12,11 +12,8 @@ use std::time::{Duration, Instant};
 /// The loads visit each 64-byte line of 2 MiB, which is the largest memory of a contract.
 const LINE_COUNT: usize = 1 << 15;
 const WORDS_PER_LINE: usize = 16;
-/// A probe ends after this many rounds over the memory if it is as fast as the minimum hardware.
-const MIN_ROUND_COUNT: u32 = 4;
-const FAST_ROUND_TIME: Duration = Duration::from_nanos(32 * LINE_COUNT as u64);
-/// Otherwise it continues, so that it spans several stops of a throttled process.
-const MAX_ROUND_COUNT: u32 = 64;
+/// The rounds of a probe over that memory. They take longer than a throttle lets a process run at once.
+const ROUND_COUNT: u32 = 32;
 const MAX_PROBE_TIME: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause is at least this many times the probe's CPU time.
@@ -77,17 +74,20 @@ fn run_probes() {
     let mut due_time = Instant::now();
     loop {
         let (mut start_time, start_cpu_ns) = (due_time, read_cpu_ns());
-        let (round_time, round_count) = measure_rounds(|| {
+        let previous_ns = LOAD_TIME_NS.load(Ordering::Relaxed);
+        let run_round = || {
             black_box((0..LINE_COUNT).fold(0, |word, _| memory[word as usize]));
             let now = Instant::now();
             now.saturating_duration_since(std::mem::replace(&mut start_time, now))
+        };
+        let (round_time, round_count) = measure_rounds(run_round, |min_round_time| {
+            LOAD_TIME_NS.fetch_max(compute_load_ns(min_round_time), Ordering::Relaxed);
         });
         let cpu_time = Duration::from_nanos(read_cpu_ns() - start_cpu_ns);
         // A probe can fit in the quota of one period.
         let quota_time = (cpu_time / round_count).div_f64(read_cpu_quota().unwrap_or(1.0));
-        let load_ns = round_time.max(quota_time).as_nanos() as u64 / LINE_COUNT as u64;
+        let load_ns = compute_load_ns(round_time.max(quota_time));
         // A short probe can fall between two stops, so a slow result fades instead of ending.
-        let previous_ns = LOAD_TIME_NS.load(Ordering::Relaxed);
         LOAD_TIME_NS.store(load_ns.max(previous_ns / 2), Ordering::Relaxed);
         tracing::debug!(load_ns, round_count, "measured dependent loads");
         let pause = PROBE_INTERVAL.max(cpu_time * PAUSE_FACTOR);
@@ -100,17 +100,22 @@ fn read_cpu_ns() -> u64 {
     crate::CpuClock::thread_cpu_ns(&crate::SystemClock)
 }
 
+fn compute_load_ns(round_time: Duration) -> u64 {
+    round_time.as_nanos() as u64 / LINE_COUNT as u64
+}
+
 /// Calls `run_round`, which returns its time, and returns the mean time and the number of calls. The
 /// longest does not count in the mean, since one pause of the process says nothing about its speed.
-fn measure_rounds(mut run_round: impl FnMut() -> Duration) -> (Duration, u32) {
+/// After each call, `report_min_time` gets the least that the mean can still be.
+fn measure_rounds(
+    mut run_round: impl FnMut() -> Duration,
+    mut report_min_time: impl FnMut(Duration),
+) -> (Duration, u32) {
     let (mut total_time, mut longest_time, mut count) = (Duration::ZERO, Duration::ZERO, 0);
-    while count < MIN_ROUND_COUNT
-        || count < MAX_ROUND_COUNT
-            && total_time > FAST_ROUND_TIME * count
-            && total_time - longest_time < MAX_PROBE_TIME
-    {
+    while count < ROUND_COUNT && total_time - longest_time < MAX_PROBE_TIME {
         let time = run_round();
         (total_time, longest_time, count) = (total_time + time, longest_time.max(time), count + 1);
+        report_min_time((total_time - longest_time) / (ROUND_COUNT - 1));
     }
     ((total_time - longest_time) / (count - 1), count)
 }
@@ -137,22 +142,29 @@ fn parse_cpu_quota(text: &str) -> Option<f64> {
 mod tests {
     use super::*;
 
-    /// Returns the mean in microseconds and the count, for rounds of 200 µs with a stop before some.
-    fn measure_with_stops(get_stop_ms: impl Fn(u32) -> u64) -> (u128, u32) {
-        let mut indexes = 0..;
-        let (time, count) = measure_rounds(|| {
-            Duration::from_micros(200 + 1_000 * get_stop_ms(indexes.next().unwrap()))
-        });
-        (time.as_micros(), count)
+    /// Returns the mean and each reported minimum in microseconds, for rounds of 200 µs with a stop before some.
+    fn measure_with_stops(get_stop_ms: impl Fn(u32) -> u64) -> (u128, Vec<u128>) {
+        let (mut indexes, mut min_times_us) = (0.., Vec::new());
+        let (time, _) = measure_rounds(
+            || Duration::from_micros(200 + 1_000 * get_stop_ms(indexes.next().unwrap())),
+            |time| min_times_us.push(time.as_micros()),
+        );
+        (time.as_micros(), min_times_us)
     }
 
     #[test]
     fn repeated_stops_count_and_one_pause_does_not() {
-        assert_eq!(measure_with_stops(|_| 0), (200, MIN_ROUND_COUNT));
+        assert_eq!(measure_with_stops(|_| 0).0, 200);
         let (time_us, _) = measure_with_stops(|index| u64::from(index == 0) * 60_000);
         assert_eq!(time_us, 200);
-        let (time_us, _) = measure_with_stops(|index| u64::from(index % 8 == 0) * 90);
-        assert_eq!(time_us, 10_200);
+        let (time_us, _) = measure_with_stops(|index| u64::from(index % 8 == 0) * 93);
+        assert_eq!(time_us, 9_200);
+    }
+
+    #[test]
+    fn stops_count_after_a_burst_of_fast_rounds_and_before_the_probe_ends() {
+        let (time_us, min_times_us) = measure_with_stops(|index| u64::from(index >= 8) * 31);
+        assert_eq!((time_us, min_times_us[16]), (23_200, 8_103));
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The hardware of one node, which outlives its processes.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, SystemTime};
@@ -15,6 +16,9 @@ use crate::addresses::get_machine_name;
 use crate::downlink::Downlink;
 use crate::observation::Monitor;
 use crate::runtime::{WakeQueue, get_work_times, is_task_thread};
+
+/// A change of the processor's speed shows in its probes only after this long.
+const PROBE_DELAY: Duration = Duration::from_secs(2);
 
 /// Clones share their contents.
 #[derive(Clone, Default)]
@@ -141,6 +145,8 @@ pub(crate) struct Machine {
     /// An abort reaches a task only later, so each task checks this before it runs.
     pub kill_count: Mutex<u64>,
     cpu_time_ns: Mutex<u64>,
+    /// The start and the result of the last finished probe and of each later one.
+    probes: Mutex<VecDeque<(SystemTime, Duration)>>,
     /// When each [`Resource`] finishes its queued work.
     idle_times: Mutex<[SystemTime; 2]>,
     downlink: Mutex<Downlink>,
@@ -168,6 +174,7 @@ impl Machine {
             monitor: None,
             kill_count: Mutex::default(),
             cpu_time_ns: Mutex::default(),
+            probes: Mutex::default(),
             idle_times: Mutex::new([SystemTime::UNIX_EPOCH; 2]),
             downlink: Mutex::default(),
         }
@@ -318,13 +325,18 @@ impl CpuClock for Machine {
         time.unwrap().as_nanos() as u64
     }
 
-    /// It knows the processor's speed, as a probe would, but not the disk's.
+    /// It knows the processor's speed of [`PROBE_DELAY`] ago, as a probe would, but not the disk's.
     fn get_operation_times(&self) -> OperationTimes {
         let conditions = self.conditions.lock();
         let slowdown =
             (conditions.cpu_limit).map_or(1.0, |(quota, period)| period.div_duration_f64(quota));
+        let (mut probes, now) = (self.probes.lock(), self.clock.current());
+        probes.push_back((now, conditions.fuel_time.mul_f64(slowdown)));
+        while (probes.get(1)).is_some_and(|(start_time, _)| *start_time + PROBE_DELAY <= now) {
+            probes.pop_front();
+        }
         OperationTimes {
-            load_time: conditions.fuel_time.mul_f64(slowdown),
+            load_time: probes[0].1,
             ..OperationTimes::default()
         }
     }

@@ -34,7 +34,7 @@ fn every_arcade_action_is_final_with_the_same_receipt_on_every_node() {
     for (action, args) in [
         ("raid", json!({ "boss": 3 })),
         ("open_pack", json!({ "count": 50 })),
-        ("battle", json!({ "opponent": "player1", "rounds": 2_000 })),
+        ("battle", json!({ "opponent": "player1", "rounds": 15_000 })),
     ] {
         let mut request =
             json!({ "sender": "player0", "contract": "arcade", "action": action, "args": args });

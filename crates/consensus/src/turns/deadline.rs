@@ -85,10 +85,14 @@ struct Turn {
     entry_time: SystemTime,
     /// It counts ticks, so a pause of this process does not add to it.
     age: Duration,
+    /// The part of `age` that counts toward [`VIEW_TIMEOUT`].
+    counted_age: Duration,
     /// Set if the leader's reputation ends the view at once.
     skip_reason: Option<SkipReason>,
     /// Whether no quorum was reachable at some tick, so that the turn says nothing about its leader.
     has_lost_quorum: bool,
+    /// Whether every quorum had a stalled producer at some tick. The turn's length is then that of its disk.
+    has_awaited_stall: bool,
     /// Why and when this producer gave the view up.
     expiry: Option<(SkipReason, SystemTime)>,
 }
@@ -99,6 +103,10 @@ pub(crate) struct TurnMonitor {
     fault_bound: usize,
     pub liveness: Liveness,
     pub lag: LagDetector,
+    /// What one [`TICK`] counts toward [`VIEW_TIMEOUT`]. It is less while the quorum is slow.
+    pub counted_tick: Duration,
+    /// Whether this producer's last status was [`Availability::Stalled`], which `liveness` knows only of peers.
+    pub is_stalled: bool,
     reputation: Reputation,
     /// The round trip within which this producer reaches a quorum.
     quorum_round_trip: Duration,
@@ -117,6 +125,8 @@ impl TurnMonitor {
         Self {
             liveness: Liveness::new(producer_count, own_index),
             lag: LagDetector::default(),
+            counted_tick: TICK,
+            is_stalled: false,
             reputation: Reputation::new(producer_count, fault_bound),
             quorum_round_trip: Duration::ZERO,
             views: BTreeMap::new(),
@@ -171,7 +181,7 @@ impl TurnMonitor {
         if turn.view <= self.last_skipped_view || record.has_wrong_body && is_long {
             return Some(SkipReason::Declined);
         }
-        if turn.age >= VIEW_TIMEOUT.max(long_duration) {
+        if turn.counted_age >= VIEW_TIMEOUT && is_long {
             return Some(SkipReason::Timeout);
         }
         let is_awaiting_leader = !(record.has_proposal && record.has_block);
@@ -185,13 +195,17 @@ impl TurnMonitor {
         let can_blame_peers = is_long || !self.is_rotation_lost();
         // Otherwise no nullification can form, or the block itself fills this producer's link.
         let is_silence_decisive = can_blame_peers && self.is_quorum_reachable();
-        let is_silent = |index| is_silence_decisive && self.liveness.is_silent(index);
+        let is_silence_a_fault =
+            |index| is_silence_decisive && !self.liveness.is_paused_by_throttle(index);
+        let is_silent = |index| is_silence_a_fault(index) && self.liveness.is_silent(index);
         let is_leader_silent = is_silent(turn.leader)
-            || is_silence_decisive
+            || is_silence_a_fault(turn.leader)
                 && record.has_beacon
                 && self.liveness.is_silent_at(turn.leader, TICK);
         let start_timeout =
             BUILD_START_TIMEOUT + self.quorum_round_trip + (usual_duration - SLOT) / 2;
+        // A throttle can stop a leader between its first draw and the departure of its announcement.
+        let start_timeout = start_timeout.max(self.liveness.get_throttle_pause(turn.leader));
         let may_have_started =
             record.has_build || record.has_proposal || self.liveness.has_backlog(turn.leader);
         let is_start_overdue = can_blame_peers && !may_have_started && turn.age >= start_timeout;
@@ -280,9 +294,17 @@ impl TurnMonitor {
     pub fn advance_tick(&mut self) {
         self.liveness.advance_tick();
         let is_quorum_reachable = self.is_quorum_reachable();
+        let delayed_indexes = (0..self.producer_count).filter(|&index| {
+            self.liveness.is_silent(index)
+                || self.liveness.get_availability(index) == Some(Availability::Stalled)
+        });
+        let is_awaiting_stall =
+            delayed_indexes.count() + usize::from(self.is_stalled) > self.fault_bound;
         if let Some(turn) = &mut self.turn {
             turn.has_lost_quorum |= !is_quorum_reachable;
+            turn.has_awaited_stall |= is_awaiting_stall;
             turn.age += TICK;
+            turn.counted_age += self.counted_tick;
         }
     }
 
@@ -326,8 +348,10 @@ impl TurnMonitor {
             leader,
             entry_time: now,
             age: Duration::ZERO,
+            counted_age: Duration::ZERO,
             skip_reason,
             has_lost_quorum: false,
+            has_awaited_stall: false,
             expiry: None,
         });
     }
@@ -562,7 +586,8 @@ impl TurnMonitor {
             true => duration.saturating_sub(expected_duration),
             false => duration,
         };
-        if delay > COSTLY_VIEW_DURATION || record.is_block_small {
+        let is_excused = is_notarized && turn.has_awaited_stall;
+        if delay > COSTLY_VIEW_DURATION && !is_excused || record.is_block_small {
             // The voters stop counting when they give the view up, which a stalled leader does not see.
             // Its own backoff must not outlast theirs, or it declines the turns that they return to it.
             let delay = match turn.leader == self.liveness.own_index {

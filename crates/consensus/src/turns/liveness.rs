@@ -8,7 +8,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterchain_types::timing::{DISK_TIMEOUT, STATUS_INTERVAL, TICK, get_silence_timeout};
 
-use crate::status::HEARTBEAT_MS;
+use crate::status::{HEARTBEAT_MS, RECONNECT_TICKS};
 
 /// Whether a producer can lead and vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,6 +34,8 @@ struct Peer {
     stalled_view_count: u8,
     /// The heartbeats since its last status.
     heartbeat_count: u8,
+    /// Whether it has reported a speed far below the minimum hardware's.
+    is_throttled: bool,
 }
 
 pub(crate) struct Liveness {
@@ -102,6 +104,23 @@ impl Liveness {
         (self.peers[index].missing_view).is_some_and(|missing_view| missing_view < view)
     }
 
+    pub fn set_throttled(&mut self, index: usize, is_throttled: bool) {
+        self.peers[index].is_throttled = is_throttled;
+    }
+
+    /// Returns for how long a throttle may stop `index`. Such a pause is the longer the more CPU time a
+    /// block takes, so it ends no view until the connection is replaced.
+    pub(super) fn get_throttle_pause(&self, index: usize) -> Duration {
+        match self.peers[index].is_throttled {
+            true => Duration::from_millis(RECONNECT_TICKS * HEARTBEAT_MS),
+            false => Duration::ZERO,
+        }
+    }
+
+    pub(super) fn is_paused_by_throttle(&self, index: usize) -> bool {
+        self.peers[index].silence < self.get_throttle_pause(index)
+    }
+
     pub(super) fn is_silent(&self, index: usize) -> bool {
         self.is_silent_at(index, STATUS_INTERVAL)
     }
@@ -154,5 +173,24 @@ impl StallDetector {
             false => Duration::ZERO,
         };
         self.duration >= DISK_TIMEOUT
+    }
+}
+
+/// Combines the stalls of the journal and of the other files. The end of either shows in one status,
+/// because a slow disk whose operations overlap would otherwise look like one that hangs.
+#[derive(Default)]
+pub(super) struct DiskStallDetector([StallDetector; 2]);
+
+impl DiskStallDetector {
+    /// Like [`StallDetector::poll_stall`], for the pending operation of each.
+    pub fn poll_stall(&mut self, operation_ids: [Option<u64>; 2]) -> bool {
+        let (mut has_stall, mut has_ended_stall) = (false, false);
+        for (detector, operation_id) in self.0.iter_mut().zip(operation_ids) {
+            let was_stalled = detector.duration >= DISK_TIMEOUT;
+            let is_stalled = detector.poll_stall(operation_id);
+            has_stall |= is_stalled;
+            has_ended_stall |= was_stalled && !is_stalled;
+        }
+        has_stall && !has_ended_stall
     }
 }

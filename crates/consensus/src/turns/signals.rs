@@ -6,7 +6,7 @@ use commonware_runtime::Clock;
 use commonware_utils::ordered::Set;
 use meterchain_types::timing::{RETRANSMISSION_INTERVAL, STATUS_INTERVAL, TICK};
 
-use super::liveness::StallDetector;
+use super::liveness::{DiskStallDetector, StallDetector};
 use super::{Availability, Turns};
 use crate::Application;
 use crate::control::{Body, ControlSender};
@@ -21,7 +21,7 @@ pub(crate) async fn send_statuses(
     participants: Set<PublicKey>,
     application: impl Application,
 ) {
-    let [mut journal, mut disk, mut build] = [(); 3].map(|()| StallDetector::default());
+    let (mut disk, mut build) = (DiskStallDetector::default(), StallDetector::default());
     let mut status_time = clock.current();
     loop {
         let own_view = turns.update(|monitor, _| {
@@ -41,15 +41,17 @@ pub(crate) async fn send_statuses(
             if let Some((view, _)) = view {
                 turns.update(|monitor, _| monitor.set_build_stuck(view, is_build_stuck));
             }
-            let is_stalled = journal.poll_stall(turns.get_engine_operation())
-                | disk.poll_stall(disk_operation)
-                | is_build_stuck;
+            let is_stalled =
+                disk.poll_stall([turns.get_engine_operation(), disk_operation]) || is_build_stuck;
             let availability = match view {
                 None => Availability::NotVoting,
                 Some(_) if is_stalled => Availability::Stalled,
                 Some(_) => Availability::Ready,
             };
-            let missing_view = turns.update(|monitor, _| monitor.lag.poll_missing_view());
+            let missing_view = turns.update(|monitor, _| {
+                monitor.is_stalled = is_stalled;
+                monitor.lag.poll_missing_view()
+            });
             control.broadcast_status(availability, missing_view);
             for (view, leader) in turns.update(|monitor, _| monitor.list_skip_notices()) {
                 control.send(

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 use meterchain_types::timing::{MAX_PRODUCER_PAUSE, STATUS_INTERVAL, TICK, VIEW_TIMEOUT};
 use meterchain_types::{EpochConfig, LeaderSchedule, MissedTurn, Producer, Version};
 
-use super::liveness::StallDetector;
+use super::liveness::{DiskStallDetector, StallDetector};
 use super::{Availability, SkipReason, TurnMonitor};
 
 const PRODUCER_COUNT: usize = 21;
@@ -160,6 +160,21 @@ fn leader_that_sends_bytes_keeps_its_view_until_the_timeout() {
         fixture.wait_for_expiry(),
         (VIEW_TIMEOUT_MS - 500, SkipReason::Timeout)
     );
+}
+
+#[test]
+fn throttled_leader_may_pause_for_3_s_even_before_its_announcement_arrives() {
+    for has_build in [true, false] {
+        let mut fixture = Fixture::new();
+        fixture.silent_indexes = vec![1];
+        fixture.monitor.liveness.set_throttled(1, true);
+        if has_build {
+            fixture.monitor.record_build(None, fixture.view + 1);
+        }
+        fixture.monitor.liveness.record_bytes(1);
+        fixture.monitor.enter_view(fixture.view + 1, fixture.now);
+        assert_eq!(fixture.wait_for_expiry(), (3_000, SkipReason::Silent));
+    }
 }
 
 #[test]
@@ -428,6 +443,17 @@ fn leader_that_prolongs_its_view_loses_two_turns_for_each_slot_and_twice_that_if
         (1..PRODUCER_COUNT).for_each(|_| fixture.finalize_view(&[]));
         assert!(!fixture.monitor.is_skipped(fixture.view));
     }
+}
+
+#[test]
+fn overlapping_slow_operations_are_no_lasting_stall() {
+    let mut detector = DiskStallDetector::default();
+    let stalls = (0..100).map(|tick| detector.poll_stall([tick / 30, (tick + 15) / 30].map(Some)));
+    let ready_ticks = Vec::from_iter((0..).zip(stalls).filter(|(_, is_stalled)| !is_stalled));
+    assert_eq!(
+        ready_ticks[10..],
+        [15, 30, 45, 60, 75, 90].map(|tick| (tick, false))
+    );
 }
 
 #[test]

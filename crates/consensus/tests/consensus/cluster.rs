@@ -319,7 +319,11 @@ impl Cluster {
                 .map(|(index, address)| (create_name(index), address.to_string()))
                 .collect(),
             peer_filter: Arc::new(application.clone()),
-            clocks: Clocks::system(),
+            // This CPU clock has no speed probe, whose results would change the timeouts.
+            clocks: Clocks {
+                cpu: Arc::new(meterchain_platform::SystemClock),
+                ..Clocks::system()
+            },
         };
         let directory = self.directories[index].path().to_owned();
         let runner =

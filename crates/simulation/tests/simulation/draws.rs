@@ -212,6 +212,49 @@ fn producers_that_are_too_slow_for_a_reservation_do_not_draw() {
     });
 }
 
+/// Requires that one flip with `fuel` draws exactly once in each of four runs, in which the processors
+/// slow down to `ns_per_fuel` at `lead_ms` before it.
+fn check_single_flips(fuel: u64, ns_per_fuel: u64, lead_ms: u64) {
+    let duration_ms = 12_000 + 2 * fuel * ns_per_fuel / 1_000_000;
+    let loss_counts = [5_000, 5_500, 6_000, 6_500].into_par_iter().map(|flip_ms| {
+        let (mut scenario, start_ms) = (Scenario::new(1, 4, duration_ms), flip_ms - lead_ms);
+        let slow_code = SlowCode { ns_per_fuel };
+        scenario.add_fault(start_ms, duration_ms - start_ms, 0..4, slow_code);
+        scenario.add_fault(flip_ms, 1, [0], Flip(LosingPath::with_fuel(fuel)));
+        let report = run_checked(&scenario);
+        let [cancelled_count, loss_count, win_count] =
+            ["cancelled_losses", "final_losses", "final_wins"]
+                .map(|name| report.get_count(&format!("draws.{name}")));
+        assert_eq!((cancelled_count, loss_count + win_count), (0, 1));
+        loss_count
+    });
+    assert!(loss_counts.sum::<u64>() > 0, "no flip lost");
+}
+
+/// The flip draws before any probe shows the slowdown, and its loss takes 24 s.
+#[test]
+fn slowdown_just_before_a_draw_cancels_no_loss() {
+    check_single_flips(15_000_000, 1_600, 100);
+}
+
+/// The hosts lose 60% of the minimum hardware's time.
+#[test]
+fn loaded_producers_draw_for_the_largest_reservations() {
+    check_single_flips(250_000_000, 80, 3_000);
+}
+
+/// The later call stops each producer for 0.96 s at a time, and only after a loss.
+#[test]
+fn long_pauses_of_throttled_producers_cancel_no_draw() {
+    let cpu_limit = CpuLimit {
+        quota_ms: 40,
+        period_ms: 1_000,
+    };
+    let calls = [PLAIN_FLIP, Reaction(LosingPath::with_fuel(3_000_000))];
+    let conditions = [SlowCode { ns_per_fuel: 32 }, cpu_limit];
+    check_draws(&create_scenario(&conditions, &calls, 6_000));
+}
+
 /// Machine 0 has the rows in memory, and the others read them at the minimum disk's speed.
 #[test]
 #[should_panic(expected = "missed slots")]

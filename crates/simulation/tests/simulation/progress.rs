@@ -116,6 +116,24 @@ fn slow_disk_beside_f_dead_producers_pauses_finality_for_no_timeout() {
     });
 }
 
+/// A block takes two syncs of the slow disk, and a skip one. Only a dead leader may be skipped between two blocks.
+#[test]
+fn slow_disk_in_a_bare_quorum_costs_no_healthy_leader_its_turn() {
+    let cases = [(4, 2..3, 3_000), (7, 3..5, 2_000), (7, 4..5, 1_500)];
+    (cases.into_par_iter()).for_each(|(producer_count, slow_indexes, sync_ms)| {
+        let mut scenario = Scenario::new(1, producer_count, 135_000);
+        let dead_indexes = slow_indexes.end..producer_count;
+        scenario.add_fault(3_000, 132_000, dead_indexes, Fault::Crash(DiskFault::Kill));
+        scenario.add_fault(15_000, 120_000, slow_indexes, Fault::SlowDisk { sync_ms });
+        let report = run_checked(&scenario);
+        let pairs =
+            (report.producers.windows(2)).filter(|pair| pair[1].0 > 15_000 && pair[1].0 < 135_000);
+        let gaps_ms = Vec::from_iter(pairs.map(|pair| pair[1].0 - pair[0].0));
+        let is_bounded = gaps_ms.iter().all(|gap_ms| *gap_ms <= 3 * sync_ms + 500);
+        assert!(is_bounded, "gaps_ms={gaps_ms:?}, sync_ms={sync_ms}");
+    });
+}
+
 /// In one of the runs, the sync of 8 s falls in the machine's own turn.
 #[test]
 fn producer_leads_the_turns_that_are_returned_to_it_after_one_long_sync() {

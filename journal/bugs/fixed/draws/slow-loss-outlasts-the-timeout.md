@@ -20,7 +20,7 @@ Four throttled producers then measured 0.6 to 2.6 µs a load, and the flips expi
 - The page prices of the default limit for every contract would make existing reservations too small, which cancels outcomes too.
 - A cap of 321 million would keep the longest `arcade` battle, but its run and replay take 20.5 s.
 
-**What remains.** A machine that slows down after its last probe, or a slow disk without nine blocking reads in the last minute, is found out by the draw itself. Near the boundary the probes are noisy: at 0.12 of a core a tester saw 260 to 1,800 ns, so waiting flips drew at the dips,
+**What remained,** until [the timeout followed the measured speed](unmeasured-slowdown-cancels-loss.md). A machine that slows down after its last probe, or a slow disk without nine blocking reads in the last minute, is found out by the draw itself. Near the boundary the probes are noisy: at 0.12 of a core a tester saw 260 to 1,800 ns, so waiting flips drew at the dips,
 finality paused for 33 s, and 10 wins and 2 losses stood in one run. No view of it reached the timeout, and that bias was not confirmed. The cgroup's quota was tested only by parsing its file.
 
 **Cost.** A thread with 2 MiB and at most 2% of a core on each producer, two small messages a second from a slow one, and battles of over 15,981 rounds. On a slow or overloaded machine, large reservations wait and can expire.
