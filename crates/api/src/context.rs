@@ -95,7 +95,7 @@ impl Context {
         let common = CommonServices {
             chain_id: services.chain.id(),
             reserved_descriptor_count: NODE_DESCRIPTOR_COUNT,
-            origin: BlockOrigin::History(services.history.clone()),
+            origin: BlockOrigin::History(services.history.hide_unproven_blocks()),
             lineage: services.history.get_lineage(),
             max_pending_count: services.mempool.get_max_transaction_count(),
             read_boot_time: services.read_boot_time.clone(),

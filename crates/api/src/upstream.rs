@@ -115,6 +115,8 @@ pub enum Lookup {
     },
     /// Its entry.
     Final(StoredTransaction),
+    /// A block up to the published head has it, and the error says why no follower supplies its entry.
+    Unstored(ApiError),
     /// The published head is past its expiry, and the follower knows no block with it.
     Expired,
     /// The outcome is unknown.

@@ -183,6 +183,16 @@ impl Archive {
         self.read_object(&self.get_snapshot_key(height, index))
     }
 
+    /// Like [`Self::read_snapshot_object`], but returns `None` if the object does not exist.
+    pub fn find_snapshot_object(
+        &self,
+        height: u64,
+        index: Option<u32>,
+    ) -> Result<Option<Bytes>, LocalFault> {
+        let key = self.get_snapshot_key(height, index);
+        (self.find_object(&key)).map_err(|error| self.report_error("read", &key, error))
+    }
+
     /// Writes a part or the manifest, and reads it back. The manifest completes a snapshot.
     pub fn write_snapshot_object(
         &self,

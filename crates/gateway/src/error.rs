@@ -22,6 +22,8 @@ pub enum Violation {
     BrokenLink(u64),
     #[error("the entries of block {0} do not match its receipts_hash or transactions_hash")]
     WrongEntries(u64),
+    #[error("the ids of block {0} do not match its transaction_ids_hash or the request")]
+    WrongIds(u64),
     #[error("a proof does not match the state_root of block {0}")]
     WrongState(u64),
     #[error("its recovery is invalid: {0}")]

@@ -4,12 +4,12 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ahash::HashMap;
-use meterchain_api::link::{Finding, GatewayMessage, Reply, Request};
+use ahash::{HashMap, HashSet};
+use meterchain_api::link::{Finality, Finding, GatewayMessage, Reply, Request};
 use meterchain_api::{ApiError, ApiResult, Lookup};
 use meterchain_models::ReceiptDetail;
 use meterchain_storage::StoredTransaction;
-use meterchain_types::{Block, TransactionId};
+use meterchain_types::{Block, BodyCommitments, TransactionId};
 use tokio::time::timeout;
 
 use crate::error::{LinkError, Violation};
@@ -18,8 +18,34 @@ use crate::shared::{CALL_TIMEOUT, Session, Shared, lacks_history};
 /// After verifying whole blocks for this long, a lookup defers the ids of its remaining blocks.
 const MAX_VERIFICATION_DURATION: Duration = Duration::from_millis(500);
 
-/// A finding for each id, and the verified entries of those that are final.
-type Findings = (Vec<Finding>, Vec<Block>);
+#[derive(Default)]
+struct Findings {
+    /// One for each id.
+    findings: Vec<Finding>,
+    /// The verified entries of those that are final.
+    blocks: Vec<Block>,
+    /// The followers that have reported a [`Finding::Unstored`].
+    provers: Vec<Arc<Session>>,
+}
+
+/// Returns whether another follower can have the block that `finding` lacks.
+fn is_missing(finding: &Finding) -> bool {
+    match finding {
+        Finding::Failed(error) => lacks_history(&error.to_failure()),
+        Finding::Unstored(_) => true,
+        _ => false,
+    }
+}
+
+/// Returns the ids whose findings lack a block, and those findings.
+fn select_missing<'a>(
+    ids: &[TransactionId],
+    findings: &'a mut [Finding],
+) -> (Vec<TransactionId>, Vec<&'a mut Finding>) {
+    (ids.iter().copied().zip(findings))
+        .filter(|(_, finding)| is_missing(finding))
+        .unzip()
+}
 
 impl Shared {
     pub async fn look_up_transactions(
@@ -42,7 +68,10 @@ impl Shared {
         let request = |session| self.request_findings(session, ids, detail);
         let (mut findings, _) = self.use_active_follower(CALL_TIMEOUT, request).await?;
         self.complete_findings(ids, detail, &mut findings).await;
-        let (findings, blocks) = findings;
+        let proven_heights = self.prove_unstored_ids(ids, &mut findings).await;
+        let Findings {
+            findings, blocks, ..
+        } = findings;
         let mut entries = HashMap::default();
         for block in &blocks {
             self.prepare_block(block).await?;
@@ -80,7 +109,13 @@ impl Shared {
                         false => Lookup::Failed(create_lag_error()),
                     }
                 }
-                Finding::Failed(error) => Lookup::Failed(error.to_failure()),
+                Finding::Failed(error) | Finding::Unstored(error) => match proven_heights.get(id) {
+                    Some(height) => {
+                        self.wait_for_head(*height).await?;
+                        Lookup::Unstored(error.to_failure())
+                    }
+                    None => Lookup::Failed(error.to_failure()),
+                },
                 Finding::Deferred => Lookup::Deferred,
             });
         }
@@ -92,17 +127,13 @@ impl Shared {
         &self,
         ids: &[TransactionId],
         detail: ReceiptDetail,
-        (findings, blocks): &mut Findings,
+        output: &mut Findings,
     ) {
-        let is_missing = |finding: &Finding| matches!(finding, Finding::Failed(error) if lacks_history(&error.to_failure()));
-        if !findings.iter().any(is_missing) {
+        if !output.findings.iter().any(is_missing) {
             return;
         }
         for session in self.list_standbys() {
-            let (missing_ids, missing): (Vec<_>, Vec<_>) =
-                (ids.iter().copied().zip(&mut *findings))
-                    .filter(|(_, finding)| is_missing(finding))
-                    .unzip();
+            let (missing_ids, missing) = select_missing(ids, &mut output.findings);
             if missing_ids.is_empty() {
                 return;
             }
@@ -110,14 +141,70 @@ impl Shared {
             let answer = session.try_request(CALL_TIMEOUT, request).await;
             // A lookup makes a follower watch its ids, and no later block has one of these.
             (session.feed).send_message(&GatewayMessage::Unwatch(missing_ids));
-            let (other_findings, other_blocks) = answer.unwrap_or_default();
-            for (finding, other) in missing.into_iter().zip(other_findings) {
-                if !matches!(other, Finding::Undecided { .. } | Finding::Failed(_)) {
+            let answer = answer.unwrap_or_default();
+            for (finding, other) in missing.into_iter().zip(answer.findings) {
+                if matches!(
+                    other,
+                    Finding::Final | Finding::Expired { .. } | Finding::Deferred
+                ) {
                     *finding = other;
                 }
             }
-            blocks.extend(other_blocks);
+            output.blocks.extend(answer.blocks);
+            output.provers.extend(answer.provers);
         }
+    }
+
+    /// Returns the heights of those of `ids` that a follower proves final although none has their entries.
+    /// If there are any, it defers the other ids that lack a block.
+    async fn prove_unstored_ids(
+        &self,
+        ids: &[TransactionId],
+        output: &mut Findings,
+    ) -> HashMap<TransactionId, u64> {
+        let (missing_ids, missing) = select_missing(ids, &mut output.findings);
+        for session in output.provers.iter().filter(|_| !missing_ids.is_empty()) {
+            let request = self.request_id_proofs(session, &missing_ids);
+            let heights = session.try_request(CALL_TIMEOUT, request).await;
+            if let Some(heights) = heights.filter(|heights| !heights.is_empty()) {
+                for (id, finding) in missing_ids.iter().zip(missing) {
+                    if !heights.contains_key(id) {
+                        *finding = Finding::Deferred;
+                    }
+                }
+                return heights;
+            }
+        }
+        HashMap::default()
+    }
+
+    /// Returns the verified height of each of `ids` that the reply proves.
+    async fn request_id_proofs(
+        &self,
+        session: &Session,
+        ids: &[TransactionId],
+    ) -> Result<HashMap<TransactionId, u64>, LinkError> {
+        let Reply::Ids(proofs) = session.call(Request::ProveIds(ids.to_vec())).await? else {
+            return Err(LinkError::unexpected_reply());
+        };
+        let (mut remaining_ids, mut heights) = (HashSet::from_iter(ids), HashMap::default());
+        for proof in proofs {
+            let (header, previous_count) = (&proof.header, heights.len());
+            let proven_ids = proof.ids.iter().filter(|id| remaining_ids.remove(*id));
+            heights.extend(proven_ids.map(|id| (*id, header.height)));
+            if heights.len() == previous_count
+                || BodyCommitments::hash_transaction_ids(&proof.ids)
+                    != header.commitments.transaction_ids_hash
+            {
+                return Err(Violation::WrongIds(header.height).into());
+            }
+            let finality = Finality {
+                descendants: proof.descendants,
+                certificate: proof.certificate,
+            };
+            self.verifier.verify_header(header, &finality)?;
+        }
+        Ok(heights)
     }
 
     /// It returns at least one block if any id is final, and can omit the others.
@@ -160,7 +247,12 @@ impl Shared {
                 break;
             }
         }
-        Ok((findings, blocks))
+        let is_prover = (findings.iter()).any(|finding| matches!(finding, Finding::Unstored(_)));
+        Ok(Findings {
+            findings,
+            blocks,
+            provers: Vec::from_iter(is_prover.then_some(session)),
+        })
     }
 }
 

@@ -8,7 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use meterchain_storage::{HistoryStore, TrustAnchor};
 use meterchain_types::{
-    Certificate, EpochConfig, FinalBlock, Lineage, SignedTransaction, get_encoded_length,
+    Certificate, EpochConfig, FinalBlock, Lineage, LocalFault, SignedTransaction,
+    get_encoded_length,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -21,8 +22,8 @@ use crate::server::accept_connections;
 use crate::shared::{NetworkState, VIOLATION_SUSPENSION_TICKS};
 use crate::survey::survey_peers;
 use crate::sync::{
-    HistorySurvey, SyncState, deliver_blocks, fetch_earlier_blocks, relay_newest_blocks,
-    survey_histories,
+    HistorySurvey, SyncState, deliver_blocks, fetch_digest_calls, fetch_earlier_blocks,
+    relay_newest_blocks, survey_histories,
 };
 use crate::{
     BranchConflict, Host, LineageOffer, LocalStatus, NetworkConfig, NetworkStatus, Runtime,
@@ -155,6 +156,12 @@ impl Network {
         missing_heights: Range<u64>,
     ) -> HistorySurvey {
         survey_histories(context, &self.shared, missing_heights).await
+    }
+
+    /// Adds the calls of [`HistoryStore::list_missing_digests`] that a known peer has, and syncs them without
+    /// yielding. Returns false if a peer that may have more was busy or has failed midway.
+    pub async fn fetch_digest_calls(&self, context: &impl Runtime) -> Result<bool, LocalFault> {
+        fetch_digest_calls(context, &self.shared).await
     }
 
     /// Sends the blocks of `heights`, which precede the node's latest range, in order until `sender` is

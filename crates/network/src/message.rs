@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{BufMut, Bytes};
-use meterchain_storage::SignedLineage;
+use meterchain_storage::{SignedLineage, TransactionCalls};
 use meterchain_types::{
     Certificate, DecodeError, FinalBlock, Hash, Incarnation, SignedHeader, SignedTransaction,
-    decode, encode, get_encoded_length, read_extended, write_extended,
+    TransactionId, decode, encode, get_encoded_length, read_extended, write_extended,
 };
 use std::io::{self, Read, Write};
 use std::ops::Range;
@@ -213,6 +213,10 @@ pub enum Message {
     GetEarlierRanges,
     /// The response to `GetEarlierRanges`. Each range ends with a certificate.
     EarlierRanges(Vec<Range<u64>>),
+    /// Requests the calls of transactions whose owed calls the state holds as a digest.
+    GetDigestCalls(Vec<TransactionId>),
+    /// The response to `GetDigestCalls`, without those that the sender lacks.
+    DigestCalls(Vec<TransactionCalls>),
 }
 
 impl Message {

@@ -111,6 +111,7 @@ impl<H: Host> Server<H> {
                 Message::OpenShortcut => shared.tree.lock().add_inbound_shortcut(),
                 Message::GetBlocks { .. }
                 | Message::GetEarlierRanges
+                | Message::GetDigestCalls(_)
                 | Message::GetSnapshotManifest
                 | Message::GetSnapshotPart { .. }
                     if !shared.serves_history() =>
@@ -226,6 +227,18 @@ impl<H: Host> Server<H> {
                 };
                 (self
                     .recent_queue
+                    .send_response(context, source, writer, reading))
+                .await
+            }
+            Message::GetDigestCalls(ids) => {
+                let history = self.shared.history.without_archive();
+                let read_calls = move |id| history.read_digest_calls(id).ok().flatten();
+                let reading = async {
+                    let read = move || Vec::from_iter(ids.into_iter().filter_map(read_calls));
+                    Some(Message::DigestCalls(run_blocking(context, read).await.ok()?).to_frame())
+                };
+                (self
+                    .bulk_queue
                     .send_response(context, source, writer, reading))
                 .await
             }

@@ -3,6 +3,7 @@
 mod backfill;
 mod catch_up;
 mod delivery;
+mod digest_calls;
 mod fetcher;
 mod long_run;
 mod progress;
@@ -18,6 +19,7 @@ mod state;
 pub use backfill::HistorySurvey;
 pub(crate) use backfill::{MAX_EARLIER_RANGES, fetch_earlier_blocks, survey_histories};
 pub(crate) use delivery::deliver_blocks;
+pub(crate) use digest_calls::fetch_digest_calls;
 pub(crate) use relaying::relay_newest_blocks;
 pub(crate) use serving::{ServingQueue, read_range};
 pub(crate) use state::SyncState;

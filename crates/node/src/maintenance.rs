@@ -58,6 +58,9 @@ pub(crate) async fn run_checkpoints(
     mut final_state: watch::Receiver<ChainState>,
     producer_key: Option<PublicKey>,
 ) -> Result<(), LocalFault> {
+    let state = final_state.borrow().state.clone();
+    history.keep_owed_calls(&state)?;
+    drop(state);
     while final_state.changed().await.is_ok() {
         let interval = context.random_range(CHECKPOINT_INTERVAL);
         let due_height = final_state.borrow().header.height + MAX_BLOCKS_PER_CHECKPOINT;

@@ -36,7 +36,7 @@ impl Host for RelayHost {
         let snapshot = self.snapshots.get_snapshot(None).await.ok()?;
         snapshot
             .is_installable
-            .then(|| (snapshot.height, snapshot.manifest.clone()))
+            .then(|| (snapshot.height, snapshot.encode_peer_manifest()))
     }
 
     async fn read_snapshot_part(&self, height: u64, index: u32) -> Option<Bytes> {

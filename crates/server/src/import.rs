@@ -63,6 +63,9 @@ impl EarlierBlocks {
             "block {height} is not the child of the preceding block"
         );
         let is_stored = stored.is_some();
+        if is_stored {
+            history.confirm_block(&header)?;
+        }
         if !is_stored && history.has_room_for_earlier_blocks() {
             // Nobody signs the genesis block, so only its child proves it.
             let is_signed = match height {
@@ -188,6 +191,7 @@ impl BlockImporter {
     /// running node.
     fn maintain_history(&mut self) -> anyhow::Result<()> {
         while self.history.pack_blocks()? {}
+        self.history.keep_owed_calls(&self.certified.0.state)?;
         self.history.maintain(self.certified.0.header.height)?;
         while (self.history.archive_pack())
             .inspect_err(|error| tracing::warn!(%error, "cannot archive blocks"))

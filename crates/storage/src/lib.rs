@@ -11,8 +11,8 @@ mod trust_anchor;
 pub use file_system::{DiskFileSystem, FileSystem, MemoryFileSystem};
 pub use history::{
     ArchivedBranch, BlockInserter, BlockTotals, FinalityCheck, HistoryConfig, HistoryCursor,
-    HistoryFilter, HistoryPage, HistoryStore, InvalidCursor, StoredTransaction, TopicSource,
-    intersect_ranges, limit_pack_threads,
+    HistoryFilter, HistoryPage, HistoryStore, InvalidCursor, ProvenIds, StoredTransaction,
+    TopicSource, TransactionCalls, intersect_ranges, limit_pack_threads,
 };
 pub use lineage::{InvalidLineage, OperatorKeys, SignedLineage};
 pub use meterchain_state::PastState;

@@ -120,6 +120,7 @@ fn record_lookups(
                 decisions.push(create_final_decision((&stored).into(), detail, decoder));
                 continue;
             }
+            Lookup::Unstored(error) => (TransactionStatus::Final, Some(*error.body)),
             // A stale gateway can have missed a recovery, after which the transaction has run.
             Lookup::Expired => match head.check_fresh() {
                 Ok(()) => (TransactionStatus::Expired, None),

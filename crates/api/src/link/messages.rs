@@ -13,7 +13,7 @@ use axum::http::StatusCode;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterchain_models::ErrorBody;
 use meterchain_state::{MultiProof, StateRead};
-use meterchain_storage::SignedLineage;
+use meterchain_storage::{ProvenIds, SignedLineage};
 use meterchain_types::{
     Block, Certificate, EntryTotals, Hash, MAX_BLOCK_BYTES, Name, ReceiptProof, SignedHeader,
     SignedTransaction, TransactionId, read_bounded_vec, state_key,
@@ -28,8 +28,8 @@ pub use crate::rows::{RowQuery, RowsRefusal};
 
 /// The number is the version of the messages.
 pub const LINK_PATH: &str = "/link/1";
-/// The query of a gateway that accepts [`Admission::Stored`], [`Finding::Deferred`] and scans that end at
-/// [`MAX_SCAN_BYTES`]. A gateway of release 0.5.0 lacks it, and a follower of that release ignores it.
+/// The query of a gateway that accepts [`Admission::Stored`], [`Finding::Deferred`], [`Finding::Unstored`]
+/// and scans that end at [`MAX_SCAN_BYTES`]. A gateway of release 0.5.0 lacks it, and a follower of that release ignores it.
 pub const LINK_QUERY: &str = "revision=2";
 
 /// A message can hold a whole block with its proof.
@@ -119,6 +119,8 @@ pub enum Request {
     ReadState { height: u64, reads: Vec<StateRead> },
     /// Answers a client's request as its own.
     Forward(ForwardedRequest),
+    /// Proves ids without their entries. Only a follower that has sent [`Finding::Unstored`] knows it.
+    ProveIds(Vec<TransactionId>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -265,6 +267,8 @@ pub enum Reply {
     /// `None` if the follower no longer has the state.
     State(Option<MultiProof>),
     Response(ForwardedResponse),
+    /// Each has a requested id. Unless there is none, the gateway asks again for the other ids.
+    Ids(Vec<ProvenIds>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -292,6 +296,8 @@ pub enum Finding {
     Failed(RemoteError),
     /// The reply has no room for its entry, so the gateway must ask again.
     Deferred,
+    /// It is final, and the error says why the follower cannot read its entry.
+    Unstored(RemoteError),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -125,6 +125,15 @@ pub async fn answer_request(call: &Call, request: Request) -> ApiResult<Reply> {
             Ok(Reply::State(context.reads.run_job(flow, prove).await?))
         }
         Request::Forward(request) => Box::pin(answer_client(caller, request)).await,
+        Request::ProveIds(ids) => {
+            let prove = move |caller: &Caller| {
+                let history = caller.context.source.get_history()?;
+                Ok(Reply::Ids(
+                    history.prove_snapshot_ids(&ids, MAX_LOOKUP_BYTES)?,
+                ))
+            };
+            caller.run_subscription_read(None, prove).await
+        }
     }
 }
 
@@ -181,6 +190,9 @@ async fn look_up_transactions(call: &Call, ids: Vec<TransactionId>) -> ApiResult
             let (height, result) = (decision.height, decision.result);
             let Some(id) = result.id else { continue };
             let finding = match (result.status, result.error) {
+                (TransactionStatus::Final, Some(body)) if call.has_revision_2 => {
+                    Finding::Unstored(ApiError::from_search_failure(body).into())
+                }
                 (_, Some(body)) => Finding::Failed(ApiError::from_search_failure(body).into()),
                 (TransactionStatus::Expired, _) => Finding::Expired { height },
                 _ => {

@@ -6,6 +6,7 @@ use meterchain_testkit::{TestChain, derive_producer_keys};
 use meterchain_types::{FinalBlock, Rules};
 use serde_json::json;
 
+use crate::gateway_fixture::run_gateway_test;
 use crate::server::{TestServer, create_config, get_error, run_test, run_with_chain};
 use crate::stream::read_blocks;
 
@@ -171,23 +172,50 @@ fn snapshot_of_another_branch_ends_feeds_and_empties_the_caches() {
     });
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_snapshot_of_a_branch_with_the_same_seeds_hides_the_earlier_blocks() {
-    run_test(async |mut server| {
-        let mut live_chain = server.chain.clone();
-        server.finalize_empty_blocks(40);
-        live_chain.next_slot = server.chain.next_slot;
-        let blocks = append_rolls(&mut live_chain, 42);
-        server.chain = live_chain;
-        server.install_snapshot(&blocks);
-        let response = server.build_get("/v1/blocks/40").send().await.unwrap();
-        assert_eq!(
-            response.status(),
-            410,
-            "known issue: a replaced block is served"
-        );
+/// Returns the status of block 40 on a node that has 40 empty blocks and then imports a snapshot of
+/// `gap_length` blocks later. Both branches use the same views, and so have the same seeds.
+fn read_block_below_snapshot(rules: &'static Rules, is_replaced: bool, gap_length: usize) -> u16 {
+    let mut status = 0;
+    run_gateway_test(rules, async |mut fixture| {
+        let mut replica = fixture.start_replica(1).await;
+        let node = &mut replica.server;
+        for _ in 1..40 {
+            let block = node.finalize_block(&[]);
+            match is_replaced {
+                true => drop(
+                    fixture
+                        .follower
+                        .finalize_block(&[fixture.follower.chain.sign_roll("player0")]),
+                ),
+                false => assert_eq!(
+                    fixture.follower.finalize_block(&[]).block.id(),
+                    block.block.id()
+                ),
+            }
+        }
+        fixture.follower.finalize_empty_blocks(gap_length);
+        fixture.follower.finalize_block(&[]);
+        node.import_snapshot(&fixture.follower);
+        status = node
+            .build_get("/v1/blocks/40")
+            .send()
+            .await
+            .unwrap()
+            .status()
+            .as_u16();
     });
+    status
+}
+
+#[test]
+fn snapshot_of_a_branch_with_the_same_seeds_hides_the_earlier_blocks() {
+    for rules in [Rules::V2, Rules::LATEST] {
+        assert_eq!(read_block_below_snapshot(rules, true, 1), 410);
+        assert_eq!(read_block_below_snapshot(rules, false, 1), 200);
+    }
+    // The snapshot's headers do not reach the node's last block.
+    assert_eq!(read_block_below_snapshot(Rules::V2, true, 610), 410);
+    assert_eq!(read_block_below_snapshot(Rules::LATEST, false, 610), 200);
 }
 
 #[test]

@@ -195,28 +195,6 @@ fn standby_supplies_the_history_that_the_active_follower_lacks() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a final transaction is unknown")]
-fn known_issue_transaction_from_before_the_snapshot_of_every_follower_is_final() {
-    run_gateway_test(Rules::LATEST, async |mut fixture| {
-        let transactions = [sign_transfer(&fixture, "player0")];
-        fixture.follower.finalize_block(&transactions);
-        fixture.follower.finalize_block(&[]);
-        let mut replica = fixture.start_empty_replica().await;
-        replica.server.chain = fixture.follower.chain.clone();
-        (replica.server).install_snapshot(&[1, 2, 3].map(|height| fixture.read_block(height)));
-        let gateway = fixture.start_gateway_of([&replica.admin_address; 2]).await;
-        let [expected, actual] =
-            [&replica.server, &gateway.server].map(|server| server.submit_batch("", &transactions));
-        let (expected, actual) = (expected.await.unwrap(), actual.await.unwrap());
-        assert_eq!(actual[0]["error"], expected[0]["error"]);
-        assert_eq!(
-            actual[0]["status"], expected[0]["status"],
-            "known issue: a final transaction is unknown"
-        );
-    });
-}
-
-#[test]
 fn blocks_behind_a_slow_link_stay_old() {
     const DELAY_MS: u64 = 1_500;
     run_gateway_test(Rules::LATEST, async |mut fixture| {

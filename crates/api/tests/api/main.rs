@@ -15,6 +15,7 @@ mod gateway_forgeries;
 mod gateway_overload;
 mod gateway_relay;
 mod gateway_rows;
+mod gateway_snapshots;
 mod gateways;
 mod incarnations;
 mod limits;

@@ -54,17 +54,6 @@ fn create_chain() -> TestChain {
 
 #[test]
 fn call_of_a_digest_stays_payable_after_its_block_is_pruned() {
-    pay_digest_without_its_block(true);
-}
-
-/// Neither a snapshot nor a peer passes the kept calls on.
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_node_that_never_had_the_block_of_a_digest_cannot_prove_its_calls() {
-    pay_digest_without_its_block(false);
-}
-
-fn pay_digest_without_its_block(has_kept_calls: bool) {
     let config = HistoryConfig {
         segment_bytes: 1_000,
         retention_bytes: Some(0),
@@ -111,9 +100,7 @@ fn pay_digest_without_its_block(has_kept_calls: bool) {
                 server.finalize_empty_blocks(3);
                 server.chain.next_slot += 1_000;
                 let head = &server.chain.head;
-                if has_kept_calls {
-                    server.history.keep_owed_calls(&head.state).unwrap();
-                }
+                server.history.keep_owed_calls(&head.state).unwrap();
                 server.history.maintain(head.header.height).unwrap();
             }
             assert!(server.history.find_transaction(&play_id).unwrap().is_none());
@@ -122,7 +109,7 @@ fn pay_digest_without_its_block(has_kept_calls: bool) {
             let page = server
                 .get_json(&format!("/v1/owed-calls?cursor={cursor}&limit=1"))
                 .await;
-            assert_eq!(page["calls"][0]["sender"], "guest13", "known issue: {page}");
+            assert_eq!(page["calls"][0]["sender"], "guest13", "{page}");
             let mut transactions = vec![sign_pause(&server.chain, false)];
             for id in (0..128).map(|index| CallId::new(play_id, index)) {
                 let call = server.get_json(&format!("/v1/calls/{id}")).await;

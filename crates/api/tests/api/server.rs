@@ -15,7 +15,10 @@ use meterchain_chain::ChainState;
 use meterchain_mempool::{Admission, AdmissionConfig, Mempool, MempoolConfig};
 use meterchain_platform::{Clocks, CpuClock, SystemClock, read_boot_time};
 use meterchain_state::State;
-use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem, StateStore};
+use meterchain_storage::snapshot::{SnapshotExport, SnapshotImport, SnapshotVerifier};
+use meterchain_storage::{
+    HistoryConfig, HistoryStore, MemoryFileSystem, OperatorKeys, StateStore, TrustAnchor,
+};
 use meterchain_testkit::{ARCADE_CODE, TestChain};
 use meterchain_types::{Block, FinalBlock, Hash, SignedTransaction};
 use reqwest::{Client, RequestBuilder};
@@ -324,6 +327,28 @@ impl TestServer {
         .unwrap();
         self.api.publish_final(block, &self.chain.head);
         self.mempool.apply_final(&block.block, &self.chain.head);
+    }
+
+    /// Installs the snapshot that `source` exports, with all its parts, on a node that is in the first epoch.
+    pub fn import_snapshot(&mut self, source: &Self) {
+        let head = &source.chain.head;
+        let block = (source.history.read_block(head.header.height).unwrap()).unwrap();
+        let export =
+            SnapshotExport::new(source.chain.chain.id(), block.clone(), head.state.clone());
+        let export = export.unwrap().add_history(&source.history).unwrap();
+        let anchor = TrustAnchor {
+            chain_id: self.chain.chain.id(),
+            epoch: (*self.chain.head.epoch).clone(),
+            operator: OperatorKeys::read(&self.chain.head.state).unwrap(),
+        };
+        let verifier = SnapshotVerifier::new(export.manifest().clone(), &anchor).unwrap();
+        let mut import = SnapshotImport::begin(verifier, &self.state_store).unwrap();
+        (export.iter_parts()).for_each(|part| import.import_part(&part.unwrap()).unwrap());
+        let snapshot = import.finish().unwrap();
+        snapshot.install(&self.history, &self.state_store).unwrap();
+        self.chain = source.chain.clone();
+        self.api.publish_final(&block, head);
+        self.mempool.apply_final(&block.block, head);
     }
 
     pub fn finalize_empty_blocks(&mut self, block_count: usize) {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use futures::StreamExt;
-use meterchain_client::Client;
+use meterchain_client::{Client, NodeStatus};
 use meterchain_node::NodeConfig;
 use meterchain_server::{
     BlockImporter, DataDirectory, import_from_archive, load_genesis, run_on_worker_stack,
@@ -55,7 +55,7 @@ pub struct ExportOptions {
     /// The file to create
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
-    /// The first height
+    /// The first height. Without --to-height, it is lowered to a recovery that can have abandoned the preceding block
     #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
     from_height: u64,
     /// The last height, raised to the next block that has its own certificate [default: the final height]
@@ -90,13 +90,19 @@ impl ExportOptions {
         let network = self.network.open()?;
         let status = network.select_node().await?;
         let final_height = status.final_height;
-        let (from_height, to_height) = (self.from_height, self.to_height.unwrap_or(final_height));
+        let lineage = fetch_lineage(&network.client).await?;
+        let (mut from_height, to_height) =
+            (self.from_height, self.to_height.unwrap_or(final_height));
+        if let (None, Some(bytes)) = (self.to_height, &lineage) {
+            from_height =
+                include_replaced_heights(&network.client, &status, &decode(bytes)?, from_height)
+                    .await?;
+        }
         ensure!(
             (from_height..=final_height).contains(&to_height),
             "expected --from-height {from_height} <= --to-height {to_height} <= the final height {final_height}"
         );
 
-        let lineage = fetch_lineage(&network.client).await?;
         let format = (lineage.as_ref()).map_or(FrameFormat::Blocks, |_| FrameFormat::ResumedBlocks);
         let mut writer = FrameWriter::new(file.open_handle()?, format)?;
         if let Some(lineage) = &lineage {
@@ -143,6 +149,43 @@ impl ExportOptions {
             format!("exported blocks {from_height} to {to_height}"),
         )
     }
+}
+
+/// Returns where a backup must start that continues one up to `from_height - 1`. If a recovery of `signed`
+/// can have abandoned a block of that height, the earlier backup lacks the blocks that replace it.
+async fn include_replaced_heights(
+    client: &Client,
+    status: &NodeStatus,
+    signed: &SignedLineage,
+    mut from_height: u64,
+) -> anyhow::Result<u64> {
+    let read_slot = async |height: u64| {
+        let block = client.request_with_retries(|node| node.get_final_block(height));
+        anyhow::Ok(block.await?.block.header.slot)
+    };
+    for recovery in signed.lineage().list_recoveries().iter().rev() {
+        let first_height = recovery.height + 1;
+        let fork_slot = match recovery.height {
+            _ if from_height <= first_height => continue,
+            height if height == signed.header().height => signed.header().slot,
+            height if height >= status.first_height => read_slot(height).await?,
+            _ => continue,
+        };
+        // The abandoned blocks have slots that the resumed chain has left empty.
+        let height = first_height.max(status.first_height);
+        let can_be_abandoned = height > status.final_height || {
+            let slot_count = read_slot(height).await?.saturating_sub(fork_slot);
+            from_height - first_height <= slot_count.saturating_sub(height - recovery.height)
+        };
+        if can_be_abandoned {
+            tracing::warn!(
+                "exporting from height {first_height}, because incarnation {} can have replaced the earlier backup's blocks from there on",
+                recovery.incarnation.number
+            );
+            from_height = first_height;
+        }
+    }
+    Ok(from_height)
 }
 
 /// Returns the selected node's signed lineage, unless its chain has never been resumed.

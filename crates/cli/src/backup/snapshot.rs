@@ -158,7 +158,8 @@ async fn import_snapshot(config: &NodeConfig, path: &Path) -> anyhow::Result<Sna
     run_on_worker_stack(|| Ok(history.prepare_snapshot_installation(header.height)?)).context(
         "cannot restore a writer of the archive from this snapshot; run `meterchain blocks import --from-archive` instead, or, if no node has the blocks that the archive lacks, set archive.read_only for this import",
     )?;
-    stage_snapshot(&source, verifier, &state_store)
+    let import = SnapshotImport::begin(verifier, &state_store)?.store_calls_in(&history);
+    stage_snapshot(&source, import)
         .await?
         .install(&history, &state_store)?;
     Ok(source)
@@ -172,7 +173,7 @@ pub async fn load_chain_state(
 ) -> anyhow::Result<ChainState> {
     let verifier =
         SnapshotVerifier::new(source.manifest.clone(), &TrustAnchor::from_genesis(genesis))?;
-    let (state, seeds, ids) = stage_snapshot(source, verifier, store)
+    let (state, seeds, ids) = stage_snapshot(source, SnapshotImport::begin(verifier, store)?)
         .await?
         .install_state(store)?;
     let header = source.manifest.header();
@@ -182,10 +183,8 @@ pub async fn load_chain_state(
 
 async fn stage_snapshot(
     source: &SnapshotSource,
-    verifier: SnapshotVerifier,
-    store: &StateStore,
+    mut import: SnapshotImport,
 ) -> anyhow::Result<StagedSnapshot> {
-    let mut import = SnapshotImport::begin(verifier, store)?;
     for index in 0..source.manifest.count_parts() {
         import
             .import_part(&source.read_part(index).await?)

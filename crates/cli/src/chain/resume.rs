@@ -1,6 +1,7 @@
 //! `meterchain chain resume` and `meterchain chain sign`: the operator's statement of a recovery.
 
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -8,7 +9,7 @@ use meterchain_crypto::{SecretKey, derive_devnet_key};
 use meterchain_metering::compute_resume_gap;
 use meterchain_node::recover_final_state;
 use meterchain_server::{read_key_file, write_lineage_file};
-use meterchain_storage::SignedLineage;
+use meterchain_storage::{HistoryStore, SignedLineage, intersect_ranges};
 use meterchain_types::{Incarnation, Name, Recovery, decode};
 use serde_json::json;
 
@@ -114,11 +115,7 @@ impl ResumeOptions {
             );
         }
         if let Some(heights) = lost_heights {
-            tracing::warn!(
-                "neither this node nor the archive has the blocks {} to {}, which the archive's lost/ now records; if another node has them, make it a writer",
-                heights.start,
-                heights.end - 1
-            );
+            report_lost_blocks(history, &heights);
         }
         output.print_result(
             &json!({ "chain_id": chain_id, "final_height": height, "epoch": recovery.epoch, "incarnation": incarnation.number, "recovery_file": path, "abandoned_block_count": abandoned_count }),
@@ -267,6 +264,27 @@ impl ResumeOptions {
             &block,
             &head.state,
         )?)
+    }
+}
+
+/// Warns of the gap `heights` in the archive, of which `history` can have some blocks.
+fn report_lost_blocks(history: &HistoryStore, heights: &Range<u64>) {
+    let format_parts = |ranges: Vec<Range<u64>>| {
+        let parts = ranges.iter().map(|range| intersect_ranges(range, heights));
+        let parts = parts.filter(|part| !part.is_empty());
+        Vec::from_iter(parts.map(|part| format!("{} to {}", part.start, part.end - 1))).join(", ")
+    };
+    let missing = format_parts(history.list_missing_heights());
+    if !missing.is_empty() {
+        tracing::warn!(
+            "neither this node nor the archive has the blocks {missing}, which the archive's lost/ now records; if another node has them, make it a writer"
+        );
+    }
+    let stored = format_parts(history.list_earlier_heights());
+    if !stored.is_empty() {
+        tracing::warn!(
+            "this node has the blocks {stored}, which the archive lacks; it takes only packs that have their last block, so save them with `meterchain blocks export`"
+        );
     }
 }
 

@@ -599,6 +599,68 @@ fn a_snapshot_above_the_last_pack_is_imported_or_named() {
     assert_eq!(result["abandoned_block_count"], height - ARCHIVED_HEIGHT);
 }
 
+#[test]
+fn a_damaged_snapshot_above_the_last_pack_gives_way_to_an_earlier_one() {
+    let devnet = create_devnet();
+    devnet.edit_config("f0", |config| {
+        config.archive.as_mut().unwrap().snapshot_interval_blocks = 1.try_into().ok()
+    });
+    devnet.run_verb("start f0");
+    let list_heights = || {
+        let paths = list_archive_paths(&devnet, "snapshots").into_iter();
+        let heights = paths.filter_map(|path| path.file_name()?.to_str()?.parse::<u64>().ok());
+        Vec::from_iter(heights.filter(|height| *height > ARCHIVED_HEIGHT))
+    };
+    wait_until("three snapshots are archived", || list_heights().len() >= 3);
+    devnet.wipe_node("f0");
+    devnet.run_verb("kill p0");
+    for path in &list_archive_paths(&devnet, "blocks")[3..] {
+        std::fs::remove_file(path).unwrap();
+    }
+    let import_archive = || {
+        let result = devnet.run_json(&format!("blocks import {READER} --from-archive"));
+        devnet.wipe_node("f1");
+        result["final_height"].as_u64().unwrap()
+    };
+    let find_part = |height: u64| {
+        list_archive_paths(&devnet, &format!("snapshot-parts/{height:012}")).remove(0)
+    };
+    let mut heights = list_heights();
+    std::fs::remove_file(find_part(heights.pop().unwrap())).unwrap();
+    assert_eq!(Some(&import_archive()), heights.last());
+    for height in heights {
+        std::fs::write(find_part(height), "damaged").unwrap();
+    }
+    assert_eq!(import_archive(), ARCHIVED_HEIGHT);
+}
+
+#[test]
+fn a_recovery_names_only_the_missing_blocks_as_lost() {
+    let devnet = create_devnet();
+    let height = import_snapshot_into_producer(&devnet, 495);
+    let set_read_only = |read_only| {
+        devnet.edit_config("f0", |config| {
+            config.storage.archive = true;
+            config.archive.as_mut().unwrap().read_only = read_only
+        });
+    };
+    set_read_only(true);
+    devnet.run_json(&format!("snapshot import {WRITER} prefix.snapshot"));
+    devnet.run_json(&format!("blocks import {WRITER} 400.blocks"));
+    set_read_only(false);
+    let resume = devnet.run_command(&format!("chain resume {WRITER} --height {height}"));
+    let warnings = resume.expect_success().stderr;
+    let expected = format!(
+        "neither this node nor the archive has the blocks 401 to {}",
+        height - 1
+    );
+    assert!(warnings.contains(&expected), "{warnings}");
+    assert!(
+        warnings.contains("this node has the blocks 384 to 400"),
+        "{warnings}"
+    );
+}
+
 /// Makes the producer a writer, and returns the command that resumes the chain below the archive's end.
 fn restore_writing_producer(devnet: &TestDevnet) -> String {
     devnet.wipe_node("p0");

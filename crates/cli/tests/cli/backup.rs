@@ -85,6 +85,71 @@ fn whole_network_recovers_from_backups() {
 }
 
 #[test]
+fn incremental_backup_after_a_recovery_has_the_blocks_that_replace_the_saved_ones() {
+    let devnet = TestDevnet::start("--producers 1 --followers 0 --accounts 1");
+    let export_blocks =
+        |options: &str| devnet.run_json(&format!("blocks export --devnet net {options}"));
+    devnet.wait_for_height("p0", 8);
+    let fork_height = export_blocks("--to-height 2 --output old.blocks")["to_height"].take();
+    let next_height = export_blocks("--output abandoned.blocks")["to_height"]
+        .as_u64()
+        .unwrap()
+        + 1;
+    let config = "--config net/nodes/p0/config.toml";
+    devnet.wipe_node("p0");
+    devnet.run_json(&format!("blocks import {config} old.blocks"));
+    devnet.run_json(&format!("chain resume {config} --height {fork_height}"));
+    devnet.run_verb("up --detach");
+    devnet.wait_for_height("p0", next_height);
+
+    let exported = export_blocks(&format!("--from-height {next_height} --output new.blocks"));
+    let range =
+        format!("--from-height {next_height} --to-height {next_height} --output one.blocks");
+    assert_eq!(export_blocks(&range)["from_height"], next_height);
+    devnet.wipe_node("p0");
+    let imported = devnet.run_json(&format!(
+        "blocks import {config} abandoned.blocks new.blocks"
+    ));
+    assert_eq!(imported["final_height"], exported["to_height"]);
+}
+
+#[test]
+fn blocks_of_an_unproven_branch_are_served_once_a_peer_has_the_last_one() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 1 --protocol-version 2");
+    devnet.wait_for_height("p0", 6);
+    devnet.run_json("blocks export --devnet net --to-height 2 --output old.blocks");
+    let snapshot = devnet.run_json("snapshot export --devnet net --output state.snapshot");
+    let [follower, producer] = ["f0", "p0"].map(|name| {
+        devnet.wipe_node(name);
+        let config = format!("--config net/nodes/{name}/config.toml");
+        devnet.run_json(&format!("snapshot import {config} state.snapshot"));
+        config
+    });
+    devnet.run_json(&format!(
+        "chain resume {producer} --height {} --last-slot 0",
+        snapshot["height"]
+    ));
+    devnet.run_json(&format!("blocks import {follower} old.blocks"));
+    // Release 0.5.0 has recorded no proof for the blocks below a gap.
+    std::fs::remove_file(devnet.get_path("net/nodes/f0/data/history/proven-ids")).ok();
+    devnet.run_verb("up --detach");
+    let url = devnet.get_url("f0");
+    let error = get_json(&url, "/v1/blocks/1").unwrap_err();
+    assert_eq!(error.code(), Some("history_unavailable"));
+
+    // The operator saves them, and states by an import that they are of the live branch.
+    devnet.run_json(&format!(
+        "blocks export --url {url} --to-height 2 --output own.blocks"
+    ));
+    devnet.run_verb("kill p0 f0");
+    devnet.run_json(&format!("blocks import {producer} own.blocks"));
+    devnet.run_verb("up --detach");
+    wait_until("f0 serves the block", || {
+        get_json(&url, "/v1/blocks/1").is_ok()
+    });
+}
+
+#[test]
 fn unusable_backups_are_refused_and_change_nothing() {
     let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 200");
     devnet.open_packs("p0", 50);

@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use crate::contract::run_offline;
 use crate::contract_safety::write_source;
 use crate::monitoring::read_metrics;
-use crate::support::{TestDevnet, wait_until};
+use crate::support::{TestDevnet, is_ready, wait_until};
 
 /// It is deployed as the game and as the vault that pays its prizes.
 const SOURCE: &str = r#"
@@ -171,4 +171,78 @@ fn calls_beyond_the_debtors_limit_are_listed_and_retried_from_their_block() {
     run_json(&format!("tx retry {id} --sender player0"));
     assert_eq!(run_json(&format!("tx get {id}"))["is_owed"], false);
     assert_eq!(list_ids(), ids);
+}
+
+/// Each play owes 84 KB while the vault is paused.
+const LARGE_PRIZE_SOURCE: &str = r#"
+    #[action] pub fn play() {
+        reserve_fuel(5_000_000).next_u64();
+        for _ in 0..128 { pay::call([7; 500]).send_to(&Name::new("vault")); }
+    }
+    #[action] pub fn pay(prize: [u8; 500]) { assert_eq!(prize[499], 7) }"#;
+
+#[test]
+fn call_of_a_digest_stays_payable_after_every_node_was_replaced_from_a_snapshot() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 20");
+    devnet.run_json("contract new game");
+    write_source(&devnet, "game", LARGE_PRIZE_SOURCE);
+    for account in ["game", "vault"] {
+        let command = format!("contract deploy --devnet ../net --account {account}");
+        run_offline(&devnet, "game", &command).expect_success();
+    }
+    let run_json = |command: &str| devnet.run_json(&format!("{command} --devnet net"));
+    run_json("account set-quota game 100000");
+    run_json("contract pause vault");
+    let create_play = |index| json!({ "sender": format!("player{index}"), "contract": "game", "action": "play", "args": {}, "max_cpu_us": 50_000 });
+    let signed = devnet.sign_requests(&Vec::from_iter((0..16).map(create_play)));
+    let results = devnet.submit_signed("p0", &signed, "?wait=final&receipts=brief");
+    let read_proof = |node_name, id: &str| {
+        devnet.get_json(node_name, &format!("/v1/calls/{id}"))["proof"].take()
+    };
+    let mut ids = Vec::from_iter(
+        (results.iter()).map(|result| format!("{}7f", result["id"].as_str().unwrap())),
+    );
+    ids.retain(|id| read_proof("p0", id).is_string());
+    assert!(ids.len() > 1, "{results:?}");
+
+    // The follower never has the blocks of the plays.
+    devnet.wipe_node("f0");
+    let height = devnet.get_height("p0") + 1;
+    devnet.wait_for_height("p0", height + 2);
+    devnet.edit_config("f0", |config| {
+        config.storage.snapshot_sync_min_height = Some(1)
+    });
+    devnet.run_verb("start f0");
+    let url = devnet.get_url("f0");
+    wait_until("f0 is ready", || is_ready(&url));
+    assert!(devnet.get_json("f0", "/v1/status")["first_height"].as_u64() > Some(height));
+    for id in &ids {
+        assert_eq!(read_proof("f0", id), read_proof("p0", id));
+    }
+
+    // Only its snapshot survives.
+    let exported = devnet.run_json(&format!(
+        "snapshot export --url {url} --output state.snapshot"
+    ));
+    for node_name in ["f0", "p0"] {
+        devnet.wipe_node(node_name);
+    }
+    let mut bytes = std::fs::read(devnet.get_path("state.snapshot")).unwrap();
+    let offset = bytes.iter().rposition(|byte| *byte == 7).unwrap();
+    bytes[offset - 100] ^= 1;
+    devnet.write_file("forged.snapshot", bytes);
+    let config = "--config net/nodes/p0/config.toml";
+    (devnet.run_command(&format!("snapshot import {config} forged.snapshot")))
+        .expect_failure("match no digest");
+    devnet.run_json(&format!("snapshot import {config} state.snapshot"));
+    devnet.run_json(&format!(
+        "chain resume {config} --height {}",
+        exported["height"]
+    ));
+    devnet.run_verb("up --detach");
+    run_json("contract resume vault");
+    for id in &ids {
+        let result = run_json(&format!("tx retry {id} --sender player19"));
+        assert_eq!(result["receipt"]["outcome"], "executed");
+    }
 }

@@ -49,6 +49,7 @@ static MESSAGES: LazyLock<Vec<Message>> = LazyLock::new(|| {
             },
         },
         Message::Transactions(vec![create_transaction(1, 3)]),
+        Message::GetDigestCalls(vec![create_transaction(1, 3).id()]),
     ]
 });
 

@@ -67,6 +67,19 @@ pub struct Snapshot {
     export: SnapshotExport,
 }
 
+impl Snapshot {
+    /// Returns the manifest without the parts with calls, which release 0.5.0 cannot read. A running node
+    /// requests those calls by transaction, from any peer that has them.
+    pub(crate) fn encode_peer_manifest(&self) -> Bytes {
+        if self.export.manifest().call_part_count == 0 {
+            return self.manifest.clone();
+        }
+        let mut manifest = self.export.manifest().clone();
+        manifest.call_part_count = 0;
+        encode(&manifest).into()
+    }
+}
+
 struct Lease {
     snapshot: Arc<Snapshot>,
     age_tick_count: u32,

@@ -1,16 +1,18 @@
 //! Fills a data directory from the archive, trusting only the genesis file.
 
+use std::fmt;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use meterchain_archive::Archive;
 use meterchain_chain::Chain;
 use meterchain_network::{SeedAnswer, SnapshotPolicy};
 use meterchain_node::{NodeConfig, Restart};
 use meterchain_platform::{Clocks, WorkerPool};
 use meterchain_storage::snapshot::{
-    Manifest, SnapshotImport, SnapshotVerifier, StagedSnapshot, TrustAnchor, resume_installation,
+    ImportError, Manifest, SnapshotImport, SnapshotVerifier, StagedSnapshot, TrustAnchor,
+    resume_installation,
 };
 use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::{Genesis, Hash, MAX_LIFETIME_SLOTS, SignedHeader, decode, get_slot};
@@ -180,6 +182,48 @@ pub fn import_from_archive(
     let Some(restorable_height) = history.find_last_restorable_height()? else {
         bail!("the archive has no blocks of chain {}", chain.id());
     };
+    let stores = (&history, &state_store);
+    let mut lower_heights = history.list_later_snapshots()?.into_iter().skip(1).chain(
+        history
+            .find_last_archived_height()?
+            .filter(|height| *height < restorable_height),
+    );
+    let mut target_height = restorable_height;
+    loop {
+        match import_up_to(config, genesis, directory, &chain, stores, target_height) {
+            Err(error)
+                if error.is::<DamagedSnapshot>()
+                    && let Some(height) = lower_heights.next() =>
+            {
+                warn!("importing only up to height {height}: {error:#}");
+                target_height = height;
+            }
+            result => return result,
+        }
+    }
+}
+
+/// The archive lacks a part of a snapshot, or has an invalid one. Unlike after a failed request, a
+/// repetition cannot succeed.
+#[derive(Debug)]
+struct DamagedSnapshot;
+
+impl fmt::Display for DamagedSnapshot {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("the snapshot is damaged")
+    }
+}
+
+/// Imports the archive up to `restorable_height`, which is that of its last block or of a later snapshot.
+fn import_up_to(
+    config: &NodeConfig,
+    genesis: &Genesis,
+    directory: &DataDirectory,
+    chain: &Chain,
+    (history, state_store): (&HistoryStore, &StateStore),
+    restorable_height: u64,
+) -> anyhow::Result<ArchiveImport> {
+    let anchor = &TrustAnchor::from_genesis(genesis);
     let last_height = history.find_last_archived_height()?.unwrap_or(0);
     let initial_height = history.get_final_height()?.unwrap_or(0);
     // The blocks after the last pack are better than a snapshot, which leaves a gap.
@@ -199,8 +243,8 @@ pub fn import_from_archive(
         && !history.get_archive().is_some_and(Archive::is_writable);
     let (mut snapshot_height, mut block_count) = (None, 0);
     if !skips_packs {
-        snapshot_height = install_latest_snapshot(config, genesis, &history, &state_store)?;
-        let (import, replayed_height) = import_ranges(&chain, genesis, &history, &state_store)?;
+        snapshot_height = install_latest_snapshot(config, genesis, history, state_store)?;
+        let (import, replayed_height) = import_ranges(chain, genesis, history, state_store)?;
         (snapshot_height, block_count) = (
             import.snapshot_height.or(snapshot_height),
             import.block_count,
@@ -220,16 +264,16 @@ pub fn import_from_archive(
     let mut height = history.get_final_height()?.unwrap_or(0);
     if needs_later_snapshot && height < restorable_height {
         let installation =
-            install_snapshot(genesis, &history, &state_store, (restorable_height, None))?;
+            install_snapshot(genesis, history, state_store, (restorable_height, None))?;
         installation.with_context(|| format!(
-            "the import ended at height {height}, although the archive has a snapshot at height {restorable_height}. If a node has the blocks in between, start it and this node. Otherwise repeat the command with archive.read_only, or, if the snapshot is damaged, delete its manifest"
+            "the import ended at height {height}, although the archive has a snapshot at height {restorable_height}. If a node has the blocks in between, start it and this node. Otherwise repeat the command with archive.read_only"
         ))?;
         (height, snapshot_height) = (restorable_height, Some(restorable_height));
     }
     Ok(ArchiveImport {
         snapshot_height,
         block_count,
-        header: read_final_header(&history, height)?,
+        header: read_final_header(history, height)?,
     })
 }
 
@@ -377,7 +421,8 @@ fn stage_snapshot(
     history: &HistoryStore,
     state_store: &StateStore,
 ) -> anyhow::Result<StagedSnapshot> {
-    let manifest: Manifest = decode(&archive.read_snapshot_object(height, None)?)?;
+    let manifest: Manifest =
+        decode(&archive.read_snapshot_object(height, None)?).context(DamagedSnapshot)?;
     let header = manifest.header();
     ensure!(
         header.height == height,
@@ -399,11 +444,18 @@ fn stage_snapshot(
     }
     info!(height, "installing a snapshot from the archive");
     let part_count = manifest.count_parts() as u32;
-    let verifier = SnapshotVerifier::new(manifest, &TrustAnchor::from_genesis(genesis))?;
-    let mut import = SnapshotImport::begin(verifier, state_store)?;
+    let verifier = SnapshotVerifier::new(manifest, &TrustAnchor::from_genesis(genesis))
+        .context(DamagedSnapshot)?;
+    let mut import = SnapshotImport::begin(verifier, state_store)?.store_calls_in(history);
     for index in 0..part_count {
-        (import.import_part(&archive.read_snapshot_object(height, Some(index))?))
-            .with_context(|| format!("cannot import part {index}"))?;
+        let result = match archive.find_snapshot_object(height, Some(index))? {
+            None => Err(anyhow!("the part is missing").context(DamagedSnapshot)),
+            Some(part) => match import.import_part(&part) {
+                Err(ImportError::Invalid(error)) => Err(error).context(DamagedSnapshot),
+                result => Ok(result?),
+            },
+        };
+        result.with_context(|| format!("cannot import part {index}"))?;
     }
     Ok(import.finish()?)
 }

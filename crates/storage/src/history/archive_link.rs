@@ -8,7 +8,6 @@ use meterchain_archive::{Archive, BranchDirectory, ReadPattern};
 use meterchain_types::{Certificate, Hash, LocalFault, MAX_LIFETIME_SLOTS, SignedHeader};
 use parking_lot::Mutex;
 
-use super::HistoryStore;
 use super::catalog::HistoryStart;
 use super::error::{HistoryError, Result};
 use super::pack::Pack;
@@ -16,6 +15,7 @@ use super::pack_cache::PackCache;
 use super::pack_ids::PackIds;
 use super::pack_range::{get_pack_name, parse_pack_name};
 use super::record::RecordFile;
+use super::{HistoryStore, ReadScope};
 
 pub(super) const PACK_PREFIX: &str = "blocks/";
 /// Packs that lack their first blocks and found their key taken. Each is named after its first block.
@@ -178,12 +178,24 @@ impl HistoryStore {
     /// Returns a handle whose reads continue in the archive below the local history. Such reads
     /// can take seconds or fail, so consensus and replay must not use it.
     pub fn with_archive(&self) -> Self {
-        Self(self.0.clone(), true)
+        Self(
+            self.0.clone(),
+            ReadScope {
+                reads_archive: true,
+                ..self.1
+            },
+        )
     }
 
     /// Returns a handle that reads only the local disk, as the one that `open` returns does.
     pub fn without_archive(&self) -> Self {
-        Self(self.0.clone(), false)
+        Self(
+            self.0.clone(),
+            ReadScope {
+                reads_archive: false,
+                ..self.1
+            },
+        )
     }
 
     /// Returns the node's archive.
@@ -300,9 +312,11 @@ impl HistoryStore {
             let accepted_gaps = link.accepted_gaps.lock().clone();
             let is_pending =
                 |height: &u64| !accepted_gaps.contains(&self.get_pack_heights(*height).start);
+            let is_complete = |height| self.get_pack_heights(height).end <= local_heights.end;
             let mut unlinked_heights = start.height..linked_height.min(local_heights.start);
             let Some(height) = unlinked_heights.next_back().filter(is_pending) else {
-                let gap_height = link.gap_heights.lock().keys().copied().rfind(is_pending);
+                let gap_height = (link.gap_heights.lock().keys().copied())
+                    .rfind(|height| is_pending(height) && is_complete(*height));
                 let Some(gap_height) = gap_height else {
                     return Ok(None);
                 };
@@ -314,16 +328,22 @@ impl HistoryStore {
                 return Ok(Some(gap_height));
             };
             let heights = self.get_pack_heights(height);
-            if heights.end > local_heights.end {
-                return Ok(None);
+            let skip_pack = || {
+                let end_height = self.link_below_gap(link, &ids, heights.start, is_final)?;
+                let gap = end_height.unwrap_or(start.height)..heights.end;
+                link.gap_heights.lock().insert(heights.start, gap);
+                Result::Ok(end_height)
+            };
+            // No archive has this pack before the chain completes it, which a halted one never does.
+            if !is_complete(height) {
+                let is_skipped = link.gap_heights.lock().contains_key(&heights.start);
+                return if is_skipped { Ok(None) } else { skip_pack() };
             }
             match (ids.read_id(heights.start)?).map_or_else(|| link_pack(&heights), |_| Ok(())) {
                 Ok(()) => Ok(Some(heights.start)),
                 Err(error @ HistoryError::Io { .. }) => Err(error),
                 Err(error) => {
-                    let end_height = self.link_below_gap(link, &ids, heights.start, is_final)?;
-                    let gap = end_height.unwrap_or(start.height)..heights.end;
-                    link.gap_heights.lock().insert(heights.start, gap);
+                    let end_height = skip_pack()?;
                     if end_height.is_none() {
                         self.accept_gap(link, heights.start, error)?;
                     }
@@ -414,7 +434,7 @@ impl HistoryStore {
 
     /// Returns the id of this chain's block before `height`, if the local disk has it.
     pub(super) fn find_id_before(&self, ids: &PackIds, height: u64) -> Result<Option<Hash>> {
-        let local = self.without_archive();
+        let local = self.without_archive().hide_unproven_blocks();
         if let Some(header) = local.find_header(height - 1)? {
             return Ok(Some(header.id()));
         }
@@ -435,6 +455,6 @@ impl HistoryStore {
 
     /// Returns the archive if this handle reads it.
     pub(super) fn get_archive_link(&self) -> Option<&ArchiveLink> {
-        self.0.archive.as_ref().filter(|_| self.1)
+        self.0.archive.as_ref().filter(|_| self.1.reads_archive)
     }
 }

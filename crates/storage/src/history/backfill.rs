@@ -1,9 +1,10 @@
 //! Adds blocks that the history lacks below its latest range, from a peer, an archive or a file.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use meterchain_types::{FinalBlock, Hash, LocalFault, encode};
+use meterchain_types::{FinalBlock, Hash, LocalFault, SignedHeader, encode};
 
 use super::error::{HistoryError, Result};
 use super::pack::PackWriter;
@@ -20,6 +21,8 @@ pub struct BlockInserter {
     history: HistoryStore,
     /// The pack in progress, and the id of its last block.
     draft: Option<(PackWriter, Hash)>,
+    /// The last block of `draft`, if it has come from [`Self::insert_block`].
+    inserted_header: Option<Arc<SignedHeader>>,
 }
 
 impl BlockInserter {
@@ -28,12 +31,13 @@ impl BlockInserter {
         Self {
             history: history.without_archive(),
             draft: None,
+            inserted_header: None,
         }
     }
 
     /// Adds `block` if it is in a gap of the history, and returns whether it was. The caller must have
-    /// verified its body and signatures, and a certificate that covers it. A pack has an index of tags
-    /// if all its blocks had a `source`.
+    /// verified its body and signatures, and a certificate that covers it, and its source states that it is
+    /// of the node's branch. A pack has an index of tags if all its blocks had a `source`.
     pub fn insert_block(
         &mut self,
         block: &FinalBlock,
@@ -49,15 +53,30 @@ impl BlockInserter {
             check_parent(height + 1, parent_id, block.block.id())
                 .inspect_err(|_| self.draft = None)?;
         }
-        self.add_block(block, source)?;
-        if height + 1 == gap.end {
+        self.append_block(block, source)?;
+        self.inserted_header = Some(block.block.header.clone());
+        if height + 1 == gap.end.min(self.history.get_pack_heights(height).end) {
             self.commit_pack()?;
         }
         Ok(true)
     }
 
-    /// Adds `block`, which no pack holds. A failure discards the pack in progress.
+    /// Adds the detached `block`, which no pack holds.
     pub(super) fn add_block(
+        &mut self,
+        block: &FinalBlock,
+        source: Option<&dyn TopicSource>,
+    ) -> std::result::Result<(), LocalFault> {
+        let height = block.block.header.height;
+        self.append_block(block, source)?;
+        match height + 1 == self.history.get_pack_heights(height).end {
+            true => self.commit_pack(),
+            false => Ok(()),
+        }
+    }
+
+    /// A failure discards the pack in progress.
+    fn append_block(
         &mut self,
         block: &FinalBlock,
         source: Option<&dyn TopicSource>,
@@ -81,10 +100,7 @@ impl BlockInserter {
         };
         writer.add_block(&encode(block), source)?;
         self.draft = Some((writer, header.id()));
-        match height + 1 == history.get_pack_heights(height).end {
-            true => self.commit_pack(),
-            false => Ok(()),
-        }
+        Ok(())
     }
 
     /// Durably stores the pack in progress.
@@ -95,6 +111,9 @@ impl BlockInserter {
         let (history, file) = (&self.history, writer.file.clone());
         let (header, byte_count) = writer.finish()?;
         file.sync()?;
+        if let Some(last) = self.inserted_header.take() {
+            history.record_proven_block(&last)?;
+        }
         let pack = PackRange {
             heights: header.heights,
             first_slot: header.first_slot,
@@ -143,12 +162,13 @@ impl HistoryStore {
         self.get_catalog().list_detached_heights()
     }
 
-    /// Returns those of [`Self::list_earlier_heights`] that a peer can verify: each range up to its last
-    /// certificate.
+    /// Returns those of [`Self::list_earlier_heights`] that a peer can use: each range that is known to be of
+    /// this branch, up to its last certificate.
     pub fn list_certified_earlier_heights(
         &self,
     ) -> std::result::Result<Vec<Range<u64>>, LocalFault> {
-        let (mut ranges, local) = (self.list_earlier_heights(), self.without_archive());
+        let local = self.without_archive().hide_unproven_blocks();
+        let mut ranges = local.list_earlier_heights();
         for heights in &mut ranges {
             while !heights.is_empty() && !local.has_certificate(heights.end - 1)? {
                 heights.end -= 1;

@@ -63,7 +63,8 @@ impl HistoryStore {
     fn record_pack_links(&self, height: u64) -> Result<()> {
         let (pack, ids) = (self.open_local_pack(height)?, self.open_pack_ids()?);
         let heights = self.get_pack_heights(height);
-        if pack.header.heights.end == heights.end {
+        let is_proven = (self.hide_unproven_blocks().get_catalog().find_packs(height)).is_some();
+        if is_proven && pack.header.heights.end == heights.end {
             ids.write_id(heights.end, pack.read_last_id()?)?;
             // Without the digests, the first search verifies the copy's indexes.
             self.record_local_indexes(&pack).ok();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use meterchain_types::LocalFault;
+use meterchain_types::{LocalFault, SignedHeader};
 
 use super::backfill::{BlockInserter, TEMPORARY_PACK_NAME, subtract_ranges};
 use super::catalog::Catalog;
@@ -29,7 +29,7 @@ impl HistoryStore {
     ) -> std::result::Result<(), LocalFault> {
         if !self.0.are_seeds_compared.swap(true, Ordering::Relaxed) {
             let _maintenance = self.0.maintenance.lock();
-            self.exclude_blocks_with_other_seeds()?;
+            self.compare_detached_blocks(&[])?;
         }
         self.pack_detached_logs(source)?;
         while self.join_complete_packs()? | self.merge_incomplete_pack(source)? {}
@@ -76,21 +76,42 @@ impl HistoryStore {
         Ok(())
     }
 
-    /// Excludes the detached blocks whose seeds differ from those that came with a snapshot. The caller
-    /// holds the lock `maintenance`.
-    pub(super) fn exclude_blocks_with_other_seeds(&self) -> Result<()> {
+    /// Compares the detached blocks with the `ancestors` that came with the installed snapshot.
+    pub(crate) fn compare_with_ancestors(
+        &self,
+        ancestors: &[SignedHeader],
+    ) -> std::result::Result<(), LocalFault> {
+        let _maintenance = self.0.maintenance.lock();
+        Ok(self.compare_detached_blocks(ancestors)?)
+    }
+
+    /// Excludes the detached blocks that the last snapshot's seeds or `ancestors` contradict, and records
+    /// those that they prove. The caller holds the lock `maintenance`.
+    pub(super) fn compare_detached_blocks(&self, ancestors: &[SignedHeader]) -> Result<()> {
+        self.exclude_other_branch(ancestors)?;
+        let unproven_heights = self.list_unproven_heights();
+        for header in ancestors {
+            if unproven_heights.contains(&header.height) {
+                self.record_proven_block(header)?;
+            }
+        }
+        self.confirm_blocks_with_equal_seeds()
+    }
+
+    fn exclude_other_branch(&self, ancestors: &[SignedHeader]) -> Result<()> {
         let (catalog, local) = (self.get_catalog(), self.without_archive());
-        let has_other_seeds = |height: u64| {
+        let is_contradicted = |height: u64| {
             (local.find_header(height).ok().flatten()).is_some_and(|header| {
-                (catalog.compute_base_seeds_hash(height))
-                    .is_some_and(|hash| hash != header.seeds_hash)
+                (ancestors.iter()).any(|other| other.height == height && other.id() != header.id())
+                    || (catalog.compute_base_seeds_hash(height))
+                        .is_some_and(|hash| hash != header.seeds_hash)
             })
         };
         let mut detached = catalog.detached.clone();
         for log in &mut detached.logs {
-            if log.heights.clone().next_back().is_some_and(has_other_seeds) {
+            if log.heights.clone().next_back().is_some_and(is_contradicted) {
                 let heights = Vec::from_iter(log.heights.clone());
-                let own_count = heights.partition_point(|height| !has_other_seeds(*height));
+                let own_count = heights.partition_point(|height| !is_contradicted(*height));
                 log.heights.end = log.heights.start + own_count as u64;
                 tracing::warn!(
                     height = log.heights.end,
@@ -110,7 +131,7 @@ impl HistoryStore {
             let catalog = self.get_catalog();
             let mut last_heights =
                 (catalog.detached.ranges.iter()).map(|packs| packs.heights.end - 1);
-            let Some(height) = last_heights.find(|height| has_other_seeds(*height)) else {
+            let Some(height) = last_heights.find(|height| is_contradicted(*height)) else {
                 return Ok(());
             };
             self.exclude_last_pack(&catalog, height)?;

@@ -3,7 +3,7 @@
 //! Blocks move from the log into compressed packs, and from there into an archive if the node has
 //! one; `docs/internals/storage.md` describes the files. The *latest range* ends with
 //! the final block, and *detached* blocks precede it. Locks are taken in the
-//! order `packing`, `maintenance`, `writer`, `readers`, `catalog`.
+//! order `packing`, `maintenance`, `writer`, `readers`, `branch_proofs`, `catalog`.
 
 mod ancestors;
 mod archive_branch;
@@ -42,6 +42,7 @@ mod tagging;
 mod tags;
 mod totals;
 mod totals_reader;
+mod unproven_ranges;
 mod verified_indexes;
 
 use std::collections::BTreeSet;
@@ -58,16 +59,21 @@ use self::catalog::Catalog;
 use self::error::HistoryError;
 use self::lineage_file::StoredLineages;
 use self::log::SegmentLog;
+use self::owed_calls::KeptCalls;
 use self::pack::PackWriter;
 use self::pack_cache::PackCache;
 use self::segment::Segment;
 use self::tags::LogTags;
+use self::unproven_ranges::BranchProofs;
 use crate::file_system::FileSystem;
 
+pub use self::ancestors::ProvenIds;
 pub use self::archive_import::ArchivedBranch;
 pub use self::archive_link::FinalityCheck;
 pub use self::backfill::BlockInserter;
 pub use self::detached::intersect_ranges;
+pub use self::owed_calls::TransactionCalls;
+pub(crate) use self::owed_calls::{decode_digest, list_digests};
 pub use self::pack::limit_pack_threads;
 pub use self::search::{HistoryCursor, HistoryFilter, HistoryPage, InvalidCursor};
 pub use self::stored_transaction::StoredTransaction;
@@ -103,9 +109,14 @@ impl Default for HistoryConfig {
 ///
 /// Reads never wait for a sync, and they see only durable blocks.
 #[derive(Clone)]
-pub struct HistoryStore(Arc<Shared>, ReadsArchive);
+pub struct HistoryStore(Arc<Shared>, ReadScope);
 
-type ReadsArchive = bool;
+/// Which blocks a handle reads.
+#[derive(Clone, Copy, Default)]
+struct ReadScope {
+    reads_archive: bool,
+    hides_unproven_blocks: bool,
+}
 
 struct Shared {
     file_system: Arc<dyn FileSystem>,
@@ -136,6 +147,8 @@ struct Shared {
     tagged_height: AtomicU64,
     archive: Option<ArchiveLink>,
     lineages: Mutex<StoredLineages>,
+    kept_calls: Mutex<KeptCalls>,
+    branch_proofs: Mutex<BranchProofs>,
 }
 
 struct Writer {
@@ -176,6 +189,8 @@ impl HistoryStore {
         let store = Self(
             Arc::new(Shared {
                 lineages: StoredLineages::load(&*file_system)?.into(),
+                branch_proofs: BranchProofs::load(&*file_system)?.into(),
+                kept_calls: KeptCalls::load(&*file_system)?.into(),
                 file_system,
                 config,
                 packing: Mutex::default(),
@@ -194,7 +209,7 @@ impl HistoryStore {
                 tagged_height: AtomicU64::new(u64::MAX),
                 archive: archive.map(ArchiveLink::new),
             }),
-            false,
+            ReadScope::default(),
         );
         store.select_archive_branch();
         Ok(store)
@@ -318,7 +333,11 @@ impl HistoryStore {
     }
 
     fn get_catalog(&self) -> Arc<Catalog> {
-        self.0.catalog.lock().clone()
+        let catalog = self.0.catalog.lock().clone();
+        match self.1.hides_unproven_blocks {
+            true => self.filter_catalog(catalog),
+            false => catalog,
+        }
     }
 
     /// Runs `read` while no log of its catalog can be removed.

@@ -31,10 +31,7 @@ impl HistoryStore {
 
     /// Returns the final block at `height`, or `None` if it is not stored.
     pub fn read_block(&self, height: u64) -> Result<Option<FinalBlock>, LocalFault> {
-        match self.read_logged_block(height)? {
-            None => Ok(self.read_pack(height, |pack| pack.read_block(height))?),
-            block => Ok(block),
-        }
+        Ok(self.find_block(height)?)
     }
 
     /// Returns the canonical encoding of what [`Self::read_block`] returns. A block in the log is
@@ -257,6 +254,13 @@ impl HistoryStore {
         match self.read_catalog(|catalog| catalog.read_header(height))? {
             None => self.read_pack(height, |pack| Ok(pack.read_header(height)?.0)),
             header => Ok(header),
+        }
+    }
+
+    pub(super) fn find_block(&self, height: u64) -> error::Result<Option<FinalBlock>> {
+        match self.read_logged_block(height)? {
+            None => self.read_pack(height, |pack| pack.read_block(height)),
+            block => Ok(block),
         }
     }
 

@@ -70,6 +70,24 @@ pub(super) struct RecordFile {
     file: Arc<dyn File>,
 }
 
+/// Reads a payload sequentially, and verifies the pages that it touches.
+pub(super) struct PayloadReader<'a> {
+    file: &'a RecordFile,
+    location: RecordLocation,
+    position: u32,
+}
+
+impl io::Read for PayloadReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = (buffer.len()).min((self.location.payload_length - self.position) as usize);
+        let range = self.position..self.position + length as u32;
+        let bytes = (self.file.read_range(self.location, range)).map_err(io::Error::other)?;
+        buffer[..length].copy_from_slice(&bytes);
+        self.position += length as u32;
+        Ok(length)
+    }
+}
+
 impl RecordFile {
     pub fn new(name: &str, file: Arc<dyn File>) -> Self {
         Self {
@@ -266,6 +284,15 @@ impl RecordFile {
     /// Reads and verifies a whole payload.
     pub fn read_payload(&self, location: RecordLocation) -> Result<Vec<u8>> {
         self.read_range(location, 0..location.payload_length)
+    }
+
+    /// Returns a reader of a payload from `position` on, which must be within it.
+    pub fn open_payload(&self, location: RecordLocation, position: u32) -> PayloadReader<'_> {
+        PayloadReader {
+            file: self,
+            location,
+            position,
+        }
     }
 
     /// Reads `range` of a payload and verifies the pages that it touches.

@@ -125,7 +125,7 @@ impl HistoryStore {
             self.remove_file(&get_pack_name(last_heights.start))?;
         }
         self.commit_detached(self.get_catalog().detached.clone())?;
-        Ok(self.exclude_blocks_with_other_seeds()?)
+        Ok(self.compare_detached_blocks(&[])?)
     }
 
     /// Durably adds the latest range of `catalog` to `detached`. A restart ignores that unless a

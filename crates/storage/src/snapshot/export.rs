@@ -4,25 +4,31 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meterchain_state::State;
-use meterchain_types::{Block, FinalBlock, Hash, LocalFault, SignedHeader, encode};
+use meterchain_types::{Block, FinalBlock, Hash, LocalFault, SignedHeader, TransactionId, encode};
 
 use super::{Manifest, history_parts::HistoryParts, manifest::encode_state_part};
 use crate::{
     HistoryStore,
     file_system::File,
     frame_file::{FrameFormat, FrameWriter},
+    history::list_digests,
 };
 
 /// The size that a part exceeds only for a single large value or block.
 pub(super) const PART_BYTES: usize = 4 << 20;
+/// The calls of one transaction take up to 84 KB.
+const DIGESTS_PER_PART: usize = 32;
 
-/// A snapshot whose parts are encoded on demand. Each part is the same on every node.
+/// A snapshot whose parts are encoded on demand. Each part of the state and of the history is the same on
+/// every node. A part with calls omits those that the node lacks.
 ///
 /// While it exists, its store cannot release the disk space of later writes.
 pub struct SnapshotExport {
     manifest: Manifest,
     state: State,
     history_parts: Option<HistoryParts>,
+    /// The transactions whose owed calls `state` holds as a digest, and the source of those calls.
+    digests: Option<(Vec<TransactionId>, HistoryStore)>,
 }
 
 impl SnapshotExport {
@@ -36,11 +42,13 @@ impl SnapshotExport {
             subtrees,
             history: None,
             signed_lineage: None,
+            call_part_count: 0,
         };
         Ok(Self {
             manifest,
             state,
             history_parts: None,
+            digests: None,
         })
     }
 
@@ -64,14 +72,17 @@ impl SnapshotExport {
         )
     }
 
-    /// Adds the lineage, and the recent history unless the block has no certificate or `history` lacks a block of
-    /// the preceding transaction lifetime.
+    /// Adds the lineage, and the recent history with the calls of the state's digests unless the block has no
+    /// certificate or `history` lacks a block of the preceding transaction lifetime.
     pub fn add_history(mut self, history: &HistoryStore) -> Result<Self, LocalFault> {
         self.manifest.signed_lineage = history.get_signed_lineage().as_deref().cloned();
         if self.manifest.block.certificate.is_some()
             && let Some((manifest, parts)) = HistoryParts::new(history, self.manifest.header())?
         {
             (self.manifest.history, self.history_parts) = (Some(manifest), Some(parts));
+            let ids = Vec::from_iter(list_digests(&self.state)?.into_keys());
+            self.manifest.call_part_count = ids.len().div_ceil(DIGESTS_PER_PART) as u32;
+            self.digests = Some((ids, history.without_archive()));
         }
         Ok(self)
     }
@@ -83,6 +94,19 @@ impl SnapshotExport {
 
     /// Encodes the part at `index`, which must be below [`Manifest::count_parts`].
     pub fn read_part(&self, index: usize) -> Result<Bytes, LocalFault> {
+        if let Some((ids, history)) = &self.digests
+            && let Some(index) = index.checked_sub(self.manifest.get_first_call_part())
+        {
+            let mut calls = Vec::new();
+            for id in ids
+                .iter()
+                .skip(index * DIGESTS_PER_PART)
+                .take(DIGESTS_PER_PART)
+            {
+                calls.extend(history.read_digest_calls(*id)?);
+            }
+            return Ok(encode(&calls).into());
+        }
         let Some(subtree) = self.manifest.subtrees.get(index) else {
             let parts = (self.history_parts.as_ref()).expect("only a history adds parts");
             return parts.read_part(index - self.manifest.subtrees.len());

@@ -14,6 +14,8 @@ use crate::{HistoryStore, StateImport, StateStore};
 pub struct SnapshotImport {
     verifier: SnapshotVerifier,
     state: StateImport,
+    /// See [`Self::store_calls_in`].
+    call_store: Option<HistoryStore>,
 }
 
 /// A complete, verified snapshot that is not in use yet.
@@ -25,12 +27,25 @@ impl SnapshotImport {
         Ok(Self {
             state: state_store.begin_import(verifier.manifest.header().get_rules()?.commitment)?,
             verifier,
+            call_store: None,
         })
+    }
+
+    /// Makes the import store the calls of the state's digests in the `history` of a stopped node as they
+    /// arrive, since they can exceed the memory.
+    pub fn store_calls_in(mut self, history: &HistoryStore) -> Self {
+        self.call_store = Some(history.clone());
+        self
     }
 
     /// Verifies and stores the next part.
     pub fn import_part(&mut self, part: &Bytes) -> Result<(), ImportError> {
-        Ok(self.state.add_records(&self.verifier.verify_part(part)?)?)
+        self.state.add_records(&self.verifier.verify_part(part)?)?;
+        if let Some(history) = &self.call_store {
+            (self.verifier.calls.drain(..))
+                .try_for_each(|calls| history.store_kept_calls(&calls))?;
+        }
+        Ok(())
     }
 
     /// Makes the imported state durable.
@@ -66,7 +81,8 @@ impl StagedSnapshot {
     ) -> Result<State, LocalFault> {
         let verifier = self.0.verifier;
         let block = &verifier.manifest.block;
-        let ancestors = std::iter::zip(verifier.history.ancestors, verifier.ancestor_ids);
+        let headers = verifier.history.ancestors;
+        let ancestors = std::iter::zip(headers.iter().cloned(), verifier.ancestor_ids);
         history.store_snapshot_ancestors(ancestors.collect())?;
         history.install_snapshot(
             block,
@@ -75,7 +91,10 @@ impl StagedSnapshot {
             verifier.transaction_ids,
             verifier.history.boundaries,
         )?;
-        state_store.activate_import(block.block.id())
+        history.compare_with_ancestors(&headers)?;
+        let state = state_store.activate_import(block.block.id())?;
+        history.keep_owed_calls(&state)?;
+        Ok(state)
     }
 }
 

@@ -15,8 +15,11 @@ use crate::SignedLineage;
 
 /// Bounds the memory that an untrusted part can claim. It is far above the largest value.
 const MAX_PART_BYTES: usize = 64 << 20;
+/// The format of a manifest with `call_part_count`, which release 0.5.0 refuses.
+const CALLS_FORMAT: u8 = 3;
 
-/// Describes the parts of a snapshot: one for each of `subtrees`, followed by those of `history`.
+/// Describes the parts of a snapshot: one for each of `subtrees`, followed by those of `history` and by
+/// those with calls.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Manifest {
     /// The chain that `block` belongs to.
@@ -30,25 +33,34 @@ pub struct Manifest {
     pub history: Option<HistoryManifest>,
     /// The recoveries on the source's branch, if there are any. They need format 2.
     pub signed_lineage: Option<SignedLineage>,
+    /// The number of parts with the calls that the state holds only as a digest. Any need format 3.
+    pub call_part_count: u32,
 }
 
 impl BorshSerialize for Manifest {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let fields = (&self.chain_id, &self.block, &self.subtrees, &self.history);
-        write_extended(&fields, &self.signed_lineage, writer)
+        match self.call_part_count {
+            0 => write_extended(&fields, &self.signed_lineage, writer),
+            count => (CALLS_FORMAT, fields, &self.signed_lineage, count).serialize(writer),
+        }
     }
 }
 
 impl BorshDeserialize for Manifest {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let ((chain_id, block, subtrees, history), signed_lineage) =
-            read_extended(u8::deserialize_reader(reader)?, reader)?;
+        let (((chain_id, block, subtrees, history), signed_lineage), call_part_count) =
+            match u8::deserialize_reader(reader)? {
+                CALLS_FORMAT => BorshDeserialize::deserialize_reader(reader)?,
+                version => (read_extended(version, reader)?, 0),
+            };
         Ok(Self {
             chain_id,
             block,
             subtrees,
             history,
             signed_lineage,
+            call_part_count,
         })
     }
 }
@@ -97,6 +109,11 @@ impl Manifest {
 
     /// Returns the number of parts.
     pub fn count_parts(&self) -> usize {
+        self.get_first_call_part() + self.call_part_count as usize
+    }
+
+    /// Returns the index of the first part with calls.
+    pub(super) fn get_first_call_part(&self) -> usize {
         self.subtrees.len()
             + self
                 .history

@@ -10,7 +10,7 @@ mod verifier;
 
 use meterchain_crypto::HeaderError;
 use meterchain_state::InvalidSubtree;
-use meterchain_types::{DecodeError, Hash, Incarnation, LocalFault};
+use meterchain_types::{DecodeError, Hash, Incarnation, LocalFault, TransactionId};
 
 pub use self::{
     export::SnapshotExport,
@@ -52,6 +52,8 @@ pub enum InvalidSnapshot {
     WrongAncestors(u64),
     #[error("the seeds are not the seed history of block {0}")]
     WrongSeeds(u64),
+    #[error("the calls of transaction {0} match no digest in the state")]
+    WrongCalls(TransactionId),
     #[error(transparent)]
     WrongSubtree(#[from] InvalidSubtree),
     #[error("the subtrees combine to state root {actual}, expected {expected}")]

@@ -1,12 +1,17 @@
 //! Verifies an untrusted snapshot against the genesis file alone.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
+use meterchain_state::decode_records;
 use meterchain_types::{
-    BlockHeader, BodyCommitments, Hash, SEED_HISTORY_LENGTH, SignedHeader, TransactionId, decode,
+    BlockHeader, BodyCommitments, Hash, OwedCallDigest, SEED_HISTORY_LENGTH, SignedHeader,
+    TransactionId, decode,
 };
 
 use super::{HistoryManifest, InvalidSnapshot, Manifest, manifest::precedes_lifetime};
-use crate::TrustAnchor;
+use crate::history::decode_digest;
+use crate::{TransactionCalls, TrustAnchor};
 
 /// A verified manifest, and the recent history from the parts verified so far.
 pub struct SnapshotVerifier {
@@ -17,6 +22,10 @@ pub struct SnapshotVerifier {
     pub(super) transaction_ids: Vec<TransactionId>,
     /// All ids of each verified ancestor. The first ancestor has none.
     pub(super) ancestor_ids: Vec<Vec<TransactionId>>,
+    /// The digests of owed calls in the verified state, if the snapshot has parts with calls.
+    digests: BTreeMap<TransactionId, OwedCallDigest>,
+    /// The calls in the last verified part.
+    pub(super) calls: Vec<TransactionCalls>,
     verified_part_count: usize,
 }
 
@@ -58,6 +67,8 @@ impl SnapshotVerifier {
             seeds_anchor: Hash::ZERO,
             seeds: Vec::new(),
             transaction_ids,
+            digests: BTreeMap::new(),
+            calls: Vec::new(),
             verified_part_count: 0,
             ancestor_ids: vec![Vec::new()],
         })
@@ -75,7 +86,16 @@ impl SnapshotVerifier {
         }
         let mut records = Bytes::new();
         match index.checked_sub(self.manifest.subtrees.len()) {
-            None => records = self.manifest.verify_state_part(index, part)?,
+            None => {
+                records = self.manifest.verify_state_part(index, part)?;
+                if self.manifest.call_part_count > 0 {
+                    let entries = decode_records(&records)?;
+                    let digests =
+                        (entries.iter()).filter_map(|(key, value)| decode_digest(key, value));
+                    self.digests.extend(digests);
+                }
+            }
+            Some(_) if index >= self.manifest.get_first_call_part() => self.verify_calls(part)?,
             Some(0) => {
                 (self.seeds_anchor, self.seeds) = decode_seeds(self.manifest.header(), part)?
             }
@@ -93,6 +113,17 @@ impl SnapshotVerifier {
         if actual != expected {
             return Err(InvalidSnapshot::WrongPartCount { actual, expected });
         }
+        Ok(())
+    }
+
+    fn verify_calls(&mut self, part: &[u8]) -> Result<(), InvalidSnapshot> {
+        let call_lists: Vec<TransactionCalls> = decode(part)?;
+        for calls in &call_lists {
+            if !(self.digests.get(&calls.id)).is_some_and(|digest| calls.matches_digest(digest)) {
+                return Err(InvalidSnapshot::WrongCalls(calls.id));
+            }
+        }
+        self.calls = call_lists;
         Ok(())
     }
 

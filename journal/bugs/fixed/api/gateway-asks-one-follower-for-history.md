@@ -6,7 +6,7 @@
 
 **Fix.** Lookups, searches, headers and forwarded requests go to each usable standby if the active follower lacks the history.
 
-[If no follower has the block](../../open/gateway-cannot-prove-id-of-snapshot.md), the answer stays `unknown` with `history_unavailable`.
+[If no follower has the block](gateway-cannot-prove-id-of-snapshot.md), the answer stayed `unknown` with `history_unavailable` until a later fix.
 
 **Cost.** One more request for each standby before such an error.
 

@@ -7,8 +7,8 @@
 **Cause.** The state holds only a hash, and pruning removed the only copy of the calls.
 
 **Fix.** Before each pruning, a node without an archive copies the calls of every digest in its final state to a file, and removes that once they are paid. It needs no rule, so it
-covers version 5. Under version 6 a settlement stores no digest at all: it fails, and its ticket stays pending. [A node that never had the block](../../open/digest-calls-missing-from-snapshots.md)
-still lacks the calls.
+covers version 5. Under version 6 a settlement stores no digest at all: it fails, and its ticket stays pending. [A node that never had the block](digest-calls-missing-from-snapshots.md)
+lacked the calls until a later fix.
 
 Two designs were rejected on paper. Storing every call in the state lets a game [pass its limit without a bound](owed-calls-without-bound.md). Not pruning such a block lets one call that can never succeed keep all later history.
 

@@ -96,11 +96,15 @@ fn read_receipts(
 )]
 pub async fn get_raw_block(scope: RequestScope, Path(height): Path<u64>) -> ApiResult<Response> {
     scope.check_raw_block_access()?;
+    let is_admin = scope.check_admin_access().is_ok();
     let read = move |RequestScope { context, head, .. }: &RequestScope| {
-        let bytes =
-            context
-                .source
-                .read_at_height(head, height, HistoryStore::read_encoded_block)?;
+        // The operator can also export the blocks whose branch is unproven.
+        let unfiltered = &context.get_node_services()?.history;
+        let bytes = context
+            .source
+            .read_at_height(head, height, |history, height| {
+                if is_admin { unfiltered } else { history }.read_encoded_block(height)
+            })?;
         Ok(Payload::new(OCTET_STREAM, bytes))
     };
     let reads_archive = scope.context.source.is_archived(height);

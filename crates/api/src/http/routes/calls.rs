@@ -47,7 +47,7 @@ pub async fn get_call(scope: RequestScope, Path(id): Path<CallId>) -> ApiResult<
 
 fn describe_call(scope: &RequestScope, id: CallId) -> ApiResult<CallInfo> {
     let (context, head) = (&scope.context, &scope.head.chain_state);
-    let (history, transaction_id) = (&context.get_node_services()?.history, id.transaction_id());
+    let (history, transaction_id) = (context.source.get_history()?, id.transaction_id());
     let digest = read_owed_call_digest(&head.state, &id)?;
     let owed_call = (read_owed_call(&head.state, &id)?.map(OwedRecord::Call))
         .or(digest.map(OwedRecord::Digest));

@@ -6,6 +6,7 @@ use axum::response::Response;
 use meterchain_chain::records::read_epoch;
 use meterchain_models::{ChainInfo, ChainParameters, HeightRange, NodeStatus, Readiness};
 use meterchain_state::StateReader;
+use meterchain_storage::HistoryStore;
 use meterchain_types::{
     MAX_LIFETIME_SLOTS, PRECISION, PROTOCOL_VERSION, SLOT_DURATION_US, WINDOW_SLOTS,
     compute_producers_hash, state_key,
@@ -28,7 +29,9 @@ pub async fn get_status(
     let pending_count = (mempool.as_ref().map(|mempool| mempool.pending_count))
         .or(upstream.map(|upstream| upstream.count_pending_transactions()));
     Ok(Json(NodeStatus {
-        ready: !freshness.stale && first_height <= get_required_height(&context),
+        ready: !freshness.stale
+            && first_height <= get_required_height(&context)
+            && !awaits_digest_calls(&context),
         stale: freshness.stale,
         age_ms: freshness.age_ms,
         chain_id: context.chain_id,
@@ -66,6 +69,10 @@ fn list_earlier_ranges(context: &Context, first_height: u64) -> Vec<HeightRange>
 /// Returns the height from which the node must have every block to be ready.
 fn get_required_height(context: &Context) -> u64 {
     (context.source.get_history()).map_or(u64::MAX, |history| history.get_required_height())
+}
+
+fn awaits_digest_calls(context: &Context) -> bool {
+    (context.source.get_history()).is_ok_and(HistoryStore::awaits_digest_calls)
 }
 
 /// The chain id and the current producers and parameters
@@ -110,6 +117,15 @@ pub async fn get_readiness(scope: RequestScope) -> ApiResult<Json<Readiness>> {
             ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", message)
                 .with_details(json!({ "first_height": first_height })),
         );
+    }
+    if awaits_digest_calls(&scope.context) {
+        let message =
+            "this node is still fetching owed calls that its state holds only as a digest";
+        return Err(ApiError::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "not_ready",
+            message,
+        ));
     }
     Ok(Json(Readiness { ready: true }))
 }

@@ -470,6 +470,7 @@ fn archive_snapshot(writer: &HistoryStore, chain: &[FinalBlock]) {
         subtrees: Vec::new(),
         history: None,
         signed_lineage: None,
+        call_part_count: 0,
     };
     let seeds = Vec::from_iter(chain.iter().map(|stored| stored.block.header.seed()));
     for (index, bytes) in [
@@ -646,6 +647,34 @@ fn the_gap_of_a_recovery_is_no_lasting_failure() {
         expect_whole_chain(&create_reader(&objects, &chain, 34), &chain);
         link_packs(&reader, is_final).unwrap();
         compare_with_chain(&reader, &chain).unwrap();
+    }
+}
+
+#[test]
+fn a_recovered_node_reads_the_archive_before_the_chain_has_completed_a_pack() {
+    let chain = create_chain(40);
+    for next_height in [10, 14, 22] {
+        let (objects, index) = (Arc::<MemoryStore>::default(), next_height as usize);
+        archive_history(&create_node(&objects, &chain[..8])).unwrap();
+        let writer = create_late_writer(&objects, &chain[..=index], index);
+        writer.declare_lost_blocks().unwrap();
+        let reader = create_reader(&objects, &chain[..=index], index);
+        link_packs(&reader, true).unwrap();
+        for (height, block) in (0..=next_height).zip(&chain) {
+            let expected = match (8..next_height).contains(&height) {
+                true => Err(LocalFault::LostBlocks { next_height }),
+                false => Ok(Some(block.clone())),
+            };
+            assert_eq!(reader.read_block(height), expected, "height {height}");
+        }
+        assert_eq!(reader.get_archive().unwrap().get_error_count(), 0);
+
+        // Another writer then fills the gap.
+        archive_history(&create_node(&objects, &chain)).unwrap();
+        extend_history(&reader, &chain).unwrap();
+        link_packs(&reader, true).unwrap();
+        compare_with_chain(&reader, &chain).unwrap();
+        assert_eq!(reader.find_archive_gap(9), None);
     }
 }
 

@@ -217,6 +217,7 @@ fn an_archived_snapshot_links_a_gap_that_is_older_than_the_local_seeds() {
     reader.refresh_archive_start().unwrap();
     let manifest = Manifest {
         signed_lineage: None,
+        call_part_count: 0,
         chain_id: Hash::ZERO,
         block: chain[20].clone(),
         subtrees: Vec::new(),

@@ -13,3 +13,4 @@ mod reads;
 mod recovery;
 mod retention;
 mod tags;
+mod unproven_ranges;
