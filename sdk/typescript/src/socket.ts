@@ -359,7 +359,7 @@ export class NodeSocket {
     this.#isLate = age_ms > this.#options.maxCurrentAgeMs;
     this.incarnation = incarnation ?? 0;
     this.hasRowSubscriptions = incarnation !== undefined;
-    for (const position of subscriptions) this.#queueItem(position.subscription, position);
+    for (const position of subscriptions) this.#queueItem(position.subscription, position, height);
     if (this.#handshakeMs === undefined) {
       // The timeouts have grown when a player comes from another node of the same lost region.
       if (!is_connected && age_ms >= this.#options.maxCurrentAgeMs * MAX_BLOCK_AGE_RATIO) {
@@ -386,10 +386,16 @@ export class NodeSocket {
     else this.#options.onProgress();
   }
 
-  #queueItem(number: number, item: SubscriptionItem | RowItem): void {
+  /** `finalHeight` is the node's, if `item` comes with it. */
+  #queueItem(number: number, item: SubscriptionItem | RowItem, finalHeight = Infinity): void {
     const subscription = this.#subscriptions.get(number);
     if (!subscription) return;
-    if (!("next_height" in item) || item.next_height > (subscription.startHeight ??= item.next_height)) {
+    if (
+      !("next_height" in item) ||
+      item.next_height > (subscription.startHeight ??= item.next_height) ||
+      // A feed that starts in the future cannot advance, and has no message on its way.
+      item.next_height > finalHeight + 1
+    ) {
       [subscription.hasAdvanced, subscription.backlog.timeoutCount] = [true, 0];
       clearInterval(subscription.positionTimer);
     }

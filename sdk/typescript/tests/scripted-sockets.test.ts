@@ -529,17 +529,20 @@ test("a message that takes longer than a probe's timeout arrives, although moves
   expect(heights[0]).toBe(12);
 });
 
-test("an idle feed does not make repeated failovers slower", async () => {
-  const network = new ScriptedNetwork(2);
-  const client = network.createClient();
-  collectHeights(client.subscribeBlocks({ topic: "ann", fromHeight: 11 }));
-  network.hasReceipts = false;
-  await playMove(network, client);
-  for (let index = 0; index < 6; index++) {
-    const node = network.getNode(index % 2);
-    node.injectFault("frozen");
-    expect((await playMove(network, client)).durationMs).toBeLessThanOrEqual(3 * SLOT_MS + 10);
-    Object.assign(node, { fault: undefined, handshake: "accepted", disconnectionTime: Infinity });
-    await vi.advanceTimersByTimeAsync(6 * SLOT_MS);
-  }
-});
+test.for([11, 1_000])(
+  "an idle feed from height %i does not make repeated failovers slower",
+  async (fromHeight) => {
+    const network = new ScriptedNetwork(2);
+    const client = network.createClient();
+    collectHeights(client.subscribeBlocks({ topic: "ann", fromHeight }));
+    network.hasReceipts = false;
+    await playMove(network, client);
+    for (let index = 0; index < 6; index++) {
+      const node = network.getNode(index % 2);
+      node.injectFault("frozen");
+      expect((await playMove(network, client)).durationMs).toBeLessThanOrEqual(3 * SLOT_MS + 10);
+      Object.assign(node, { fault: undefined, handshake: "accepted", disconnectionTime: Infinity });
+      await vi.advanceTimersByTimeAsync(6 * SLOT_MS);
+    }
+  },
+);
