@@ -126,6 +126,22 @@ impl Catalog {
         has_more
     }
 
+    /// Alters one table for `schema` if another needs that too, and returns whether it has. A
+    /// transaction that alters two tables can deadlock with a query that joins them.
+    pub fn alter_table_ahead(&mut self, schema: &Schema, operations: &mut Vec<Operation>) -> bool {
+        let lacks_columns = |layout: &&TableLayout| {
+            self.tables.get(&layout.id).is_some_and(|table| {
+                add_columns(self.dialect, table.clone(), layout, &mut Vec::new()) != *table
+            })
+        };
+        let layouts = Vec::from_iter(schema.iter_layouts().filter(lacks_columns).take(2));
+        let has_more = layouts.len() > 1;
+        if has_more {
+            self.apply_layout(layouts[0], operations);
+        }
+        has_more
+    }
+
     fn apply_layout(&mut self, layout: &TableLayout, operations: &mut Vec<Operation>) {
         let mut table = match self.tables.get(&layout.id) {
             Some(table) => add_columns(self.dialect, table.clone(), layout, operations),
@@ -198,6 +214,43 @@ impl Catalog {
                 self.unsaved_ids.insert(table.id.clone());
             }
         }
+    }
+
+    /// Deletes the rows that the copies of the tables `names` have not reached.
+    pub fn delete_old_rows(
+        &self,
+        names: &BTreeSet<String>,
+        operations: &mut Vec<Operation>,
+    ) -> anyhow::Result<()> {
+        for table in self.tables.values() {
+            if let Some(key_hex) = &table.copied_key_hex
+                && names.contains(&table.name)
+            {
+                operations.push(self.delete_range(&table.id, key_hex, None)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the statement that deletes the rows after the key `start_hex`, up to `end_hex`.
+    pub fn delete_range(
+        &self,
+        id: &TableId,
+        start_hex: &str,
+        end_hex: Option<&str>,
+    ) -> anyhow::Result<Operation> {
+        let TableId::Rows(_, name) = id else {
+            bail!("{id:?} has no row keys");
+        };
+        // In SQLite, `true` can be the name of a column.
+        let mut statement = format!(r#"DELETE FROM "{}" WHERE 1 = 1"#, self.tables[id].name);
+        for (operator, key_hex) in [(">", Some(start_hex)), ("<=", end_hex)] {
+            if let Some(id_hex) = key_hex.and_then(|hex| hex.get(2 * (name.len() + 1)..)) {
+                let id = self.dialect.format_bytes(&const_hex::decode(id_hex)?);
+                statement += &format!(" AND _id {operator} {id}");
+            }
+        }
+        Ok(Operation::Execute(statement))
     }
 
     /// Deletes the receipts and the events above `height`. It leaves out the tables that have none,

@@ -4,7 +4,7 @@
 //! writes apply to the copied part too, so the table is exact once the copy reaches its end,
 //! however long that takes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -44,10 +44,18 @@ pub struct Planner {
     /// It has the schema of the cursor's block, once `has_schema`.
     encoder: Encoder,
     has_schema: bool,
+    /// The tables whose unique index has refused a row, perhaps because of an old one.
+    conflicting_names: BTreeSet<String>,
 }
 
 impl Planner {
-    pub fn new(source: Arc<Source>, dialect: Dialect, catalog: Catalog, cursor: Cursor) -> Self {
+    pub fn new(
+        source: Arc<Source>,
+        dialect: Dialect,
+        catalog: Catalog,
+        cursor: Cursor,
+        conflicting_names: BTreeSet<String>,
+    ) -> Self {
         Self {
             source,
             catalog,
@@ -57,6 +65,7 @@ impl Planner {
                 schema: Arc::default(),
             },
             has_schema: false,
+            conflicting_names,
         }
     }
 
@@ -80,7 +89,7 @@ impl Planner {
             queued.extend(std::iter::from_fn(|| blocks.try_recv().ok()));
             let (previous_cursor, mut operations) = (self.cursor.clone(), Vec::new());
             let mut copied_row_count = 0;
-            if block_in_place(|| self.add_first_blocks(&mut queued, &mut operations)) {
+            if block_in_place(|| self.add_first_blocks(&mut queued, &mut operations))? {
                 (copied_row_count, can_copy) = self.copy_tables(&mut operations).await?;
             }
             self.catalog.save_changes(&mut operations)?;
@@ -100,31 +109,39 @@ impl Planner {
     }
 
     /// Takes the first blocks of `queued` that have one schema. Returns false if it has only created
-    /// some of their tables instead.
+    /// or altered some of their tables instead.
     fn add_first_blocks(
         &mut self,
         queued: &mut Vec<QueuedBlock>,
         operations: &mut Vec<Operation>,
-    ) -> bool {
+    ) -> anyhow::Result<bool> {
         let Some(schema) = queued.first().map(|(block, _)| block.schema.clone()) else {
-            return true;
+            return Ok(true);
         };
         let is_applied = self.has_schema && Arc::ptr_eq(&schema, &self.encoder.schema);
-        if !is_applied && (self.catalog).create_tables_ahead(&schema, MAX_TABLE_COUNT, operations) {
-            return false;
+        if !is_applied
+            && ((self.catalog).create_tables_ahead(&schema, MAX_TABLE_COUNT, operations)
+                || self.catalog.alter_table_ahead(&schema, operations))
+        {
+            return Ok(false);
         }
         let count = (queued.iter())
             .take_while(|(block, _)| Arc::ptr_eq(&block.schema, &schema))
             .count();
         let mut blocks = Vec::from_iter(queued.drain(..count).map(|(block, _permit)| block));
-        self.add_blocks(&mut blocks, operations);
-        true
+        self.add_blocks(&mut blocks, operations)?;
+        Ok(true)
     }
 
     /// `blocks` have one schema. Of several writes to a row, only the last reaches the database.
-    fn add_blocks(&mut self, blocks: &mut [EncodedBlock], operations: &mut Vec<Operation>) {
+    fn add_blocks(
+        &mut self,
+        blocks: &mut [EncodedBlock],
+        operations: &mut Vec<Operation>,
+    ) -> anyhow::Result<()> {
         let schema = blocks[0].schema.clone();
-        if !self.has_schema || !Arc::ptr_eq(&schema, &self.encoder.schema) {
+        let is_new_schema = !self.has_schema || !Arc::ptr_eq(&schema, &self.encoder.schema);
+        if is_new_schema {
             self.catalog.apply_schema(&schema, operations);
             (self.encoder.schema, self.has_schema) = (schema.clone(), true);
         }
@@ -139,6 +156,9 @@ impl Planner {
             }
             (self.cursor.height, self.cursor.block) =
                 (block.reference.height, Some(block.reference));
+        }
+        if is_new_schema || blocks.iter().any(|block| block.writes.is_none()) {
+            (self.catalog).delete_old_rows(&self.conflicting_names, operations)?;
         }
         let newest_first = blocks.iter_mut().rev();
         for (id, table_writes) in newest_first
@@ -165,6 +185,7 @@ impl Planner {
                 operations.push(Operation::Insert { table, tuples });
             }
         }
+        Ok(())
     }
 
     /// Returns the number of copied rows, and whether more can be copied at this height.
@@ -215,17 +236,8 @@ impl Planner {
             let (_, layout) = (schema.find_rows(contract, name))
                 .with_context(|| format!("the schema lacks the incomplete table {id:?}"))?;
             let table = self.catalog.get_sql_table(layout);
-            let bounds = [(">", Some(&start_hex)), ("<=", end_hex.as_ref())];
-            // In SQLite, `true` can be the name of a column.
-            let mut statement = format!(r#"DELETE FROM "{}" WHERE 1 = 1"#, table.name);
-            for (operator, key_hex) in bounds {
-                if let Some(id_hex) = key_hex.and_then(|hex| hex.get(2 * (name.len() + 1)..)) {
-                    let id = (self.encoder.dialect).format_bytes(&const_hex::decode(id_hex)?);
-                    statement += &format!(" AND _id {operator} {id}");
-                }
-            }
             operations.extend([
-                Operation::Execute(statement),
+                (self.catalog).delete_range(&id, &start_hex, end_hex.as_deref())?,
                 Operation::Insert { table, tuples },
             ]);
             self.catalog.set_copied_key(&id, end_hex);

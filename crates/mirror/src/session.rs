@@ -1,5 +1,6 @@
 //! The last stage, which commits, and the loop that starts all stages again after a failure.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -55,6 +56,7 @@ pub async fn run_mirror(client: Arc<Client>, options: &MirrorOptions) -> anyhow:
     };
     let mut is_standby = false;
     let mut last_warning = None;
+    let mut conflicting_names = BTreeSet::new();
     loop {
         let session = async {
             let mut database = match connection.take() {
@@ -64,14 +66,17 @@ pub async fn run_mirror(client: Arc<Client>, options: &MirrorOptions) -> anyhow:
             if is_standby {
                 wait_for_takeover(&database, options, &client.select_node().await?).await?;
             }
-            run_session(&client, &mut database, options).await
+            run_session(&client, &mut database, options, &conflicting_names).await
         };
         let error = match session.await {
             Ok(height) => return Ok(height),
             Err(error) => error,
         };
         is_standby = error.is::<GuardFailed>();
-        if !is_standby && !is_transient(&error) {
+        // During a copy, an old row can still have the value that a current one needs.
+        let is_first_conflict = Database::find_conflicting_table(&error)
+            .is_some_and(|name| conflicting_names.insert(name.to_owned()));
+        if !is_standby && !is_first_conflict && !is_transient(&error) {
             return Err(match get_error_code(&error) {
                 Some("not_found") => {
                     error.context("a mirror needs nodes of release 0.5.0 or later")
@@ -131,6 +136,7 @@ async fn run_session(
     client: &Arc<Client>,
     database: &mut Database,
     options: &MirrorOptions,
+    conflicting_names: &BTreeSet<String>,
 ) -> anyhow::Result<u64> {
     let status = client.select_node().await?;
     let (source, dialect) = (
@@ -148,7 +154,13 @@ async fn run_session(
     );
     let (block_sender, blocks) = mpsc::unbounded_channel();
     let (transaction_sender, mut transactions) = mpsc::channel(1);
-    let planner = Planner::new(source.clone(), dialect, catalog, cursor.clone());
+    let planner = Planner::new(
+        source.clone(),
+        dialect,
+        catalog,
+        cursor.clone(),
+        conflicting_names.clone(),
+    );
     let mut stages = JoinSet::new();
     stages.spawn(download_blocks(
         source,

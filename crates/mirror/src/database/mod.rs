@@ -110,6 +110,11 @@ impl Transaction {
 #[error("another mirror writes to this database")]
 pub struct GuardFailed;
 
+/// The context of an error, with the name of the table.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot insert into {0}")]
+struct InsertFailed(String);
+
 /// A connection. After a failure it must be dropped, which ends its transaction.
 pub enum Database {
     Postgres(Box<postgres::Connection>),
@@ -163,6 +168,11 @@ impl Database {
     pub fn is_busy(error: &anyhow::Error) -> bool {
         error.downcast_ref().is_some_and(postgres::is_busy)
             || error.downcast_ref().is_some_and(sqlite::is_busy)
+    }
+
+    /// Returns the table in which a row conflicts with another under a user's index.
+    pub fn find_conflicting_table(error: &anyhow::Error) -> Option<&str> {
+        postgres::find_conflicting_table(error).or_else(|| sqlite::find_conflicting_table(error))
     }
 
     /// Returns whether the connection has failed without an answer of the database.

@@ -16,7 +16,7 @@ use super::indexed_text::{LIMITS_QUERY, REDUCTIONS, Reduction, TextLimits};
 use super::server::{Backend, Server, get_sql_state};
 use super::tls::create_tls_config;
 use super::url::PostgresConfig;
-use super::{GuardFailed, Operation, SqlTable, Transaction, join_names};
+use super::{GuardFailed, InsertFailed, Operation, SqlTable, Transaction, join_names};
 use crate::cells::take_cells;
 
 pub const NAMES_QUERY: &str = "
@@ -174,7 +174,7 @@ impl Connection {
                     true => self.copy_with_reductions(table, tuples).await,
                     false => self.copy_tuples(table, tuples, None).await,
                 }
-                .with_context(|| format!("cannot insert into {}", table.name))?,
+                .with_context(|| InsertFailed(table.name.clone()))?,
             }
         }
         Ok(client.batch_execute("COMMIT").await?)
@@ -232,6 +232,15 @@ impl Connection {
         }
         Ok(sink.finish().await.map(drop)?)
     }
+}
+
+/// Returns the table that has refused a row because of another. A deferred constraint does so at the commit.
+pub fn find_conflicting_table(error: &anyhow::Error) -> Option<&str> {
+    let cause = error
+        .downcast_ref::<tokio_postgres::Error>()?
+        .as_db_error()?;
+    let codes = [SqlState::UNIQUE_VIOLATION, SqlState::EXCLUSION_VIOLATION];
+    cause.table().filter(|_| codes.contains(cause.code()))
 }
 
 /// True if the SQLSTATE names a state of the server that can pass.

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use rusqlite::types::ValueRef;
 use rusqlite::{ErrorCode, TransactionBehavior};
 
-use super::{GuardFailed, Operation, SqlTable, Transaction, join_names};
+use super::{GuardFailed, InsertFailed, Operation, SqlTable, Transaction, join_names};
 use crate::cells::{SqlType, take_cells};
 
 pub const NAMES_QUERY: &str = "SELECT lower(name) FROM sqlite_schema";
@@ -50,7 +50,7 @@ impl Connection {
                     }
                 }
                 Operation::Insert { table, tuples } => insert_tuples(&transaction, &table, &tuples)
-                    .with_context(|| format!("cannot insert into {}", table.name))?,
+                    .with_context(|| InsertFailed(table.name.clone()))?,
             }
         }
         Ok(transaction.commit()?)
@@ -92,6 +92,13 @@ fn decode_cell(sql_type: SqlType, cell: &[u8]) -> anyhow::Result<ValueRef<'_>> {
         SqlType::Time | SqlType::Text | SqlType::Json => ValueRef::Text(cell),
         SqlType::Bytes => ValueRef::Blob(cell),
     })
+}
+
+/// Returns the table whose unique index has refused a row.
+pub fn find_conflicting_table(error: &anyhow::Error) -> Option<&str> {
+    let cause = error.downcast_ref::<rusqlite::Error>()?.sqlite_error()?;
+    let InsertFailed(name) = error.downcast_ref()?;
+    (cause.extended_code.get() == rusqlite::ffi::SQLITE_CONSTRAINT_UNIQUE).then_some(name)
 }
 
 /// A name can have been taken since the catalog was read.

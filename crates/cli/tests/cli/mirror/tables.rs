@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 
 use super::postgres_server::PostgresServer;
 use super::test_database::{TestDatabase, convert_to_cell};
+use crate::intercepted_requests::{Reply, intercept_requests};
 use crate::support::{TestDevnet, wait_until};
 
 /// Each action passes two byte lists to a host function. `SECTIONS` stands for the ABI.
@@ -355,6 +356,18 @@ fn copy_is_incomplete_while_it_has_created_only_tables_of_events() {
     assert_eq!(database.query(query), [["1"]]);
 }
 
+/// Abandons the blocks above `height`.
+fn recover_at_height(devnet: &TestDevnet, height: u64) {
+    devnet.run_json(&format!(
+        "blocks export --devnet net --to-height {height} --output backup.blocks"
+    ));
+    devnet.wipe_node("p0");
+    let config = "--config net/nodes/p0/config.toml";
+    devnet.run_json(&format!("blocks import {config} backup.blocks"));
+    devnet.run_json(&format!("chain resume {config} --height {height}"));
+    devnet.run_verb("start p0");
+}
+
 #[test]
 fn mirror_follows_a_recovery_with_more_tables_than_one_transaction_can_lock() {
     let devnet = start_devnet_with_events(1_500);
@@ -363,22 +376,15 @@ fn mirror_follows_a_recovery_with_more_tables_than_one_transaction_can_lock() {
     let [postgres, _] = TestDatabase::list_both(&server, &devnet);
     let _mirror = postgres.spawn_mirror(&devnet, "");
     let height = devnet.get_height("p0");
-    devnet.run_json(&format!(
-        "blocks export --devnet net --to-height {height} --output backup.blocks"
-    ));
     postgres.wait_for_height(height + 1);
-    devnet.wipe_node("p0");
-    let config = "--config net/nodes/p0/config.toml";
-    devnet.run_json(&format!("blocks import {config} backup.blocks"));
-    devnet.run_json(&format!("chain resume {config} --height {height}"));
-    devnet.run_verb("start p0");
+    recover_at_height(&devnet, height);
     wait_until("the mirror follows the recovery", || {
         postgres.query("SELECT incarnation FROM meterchain_cursor WHERE is_complete") == [["1"]]
     });
 }
 
-#[test]
-fn mirror_adds_a_column_although_long_queries_always_overlap() {
+/// Appends a field to a table and to an event, while overlapping queries read `tables`.
+fn upgrade_beside_long_queries(tables: &str) {
     let devnet = TestDevnet::start("--producers 1 --accounts 1");
     devnet.run_json("epoch schedule --set deployment_delay_slots=1 --devnet net");
     let server = PostgresServer::start();
@@ -391,12 +397,17 @@ fn mirror_adds_a_column_although_long_queries_always_overlap() {
 
     // Each query starts while the previous one has 2 s left, unless it must wait for its lock.
     let (_stop_sender, stop) = mpsc::channel::<()>();
+    let (error_sender, errors) = mpsc::channel();
     let url = postgres.0.clone();
+    let query = format!("SELECT pg_sleep(2.5), count(*) FROM {tables}");
     std::thread::spawn(move || {
         while stop.recv_timeout(Duration::from_millis(500)) == Err(RecvTimeoutError::Timeout) {
             let reader = TestDatabase(url.clone());
+            let (query, error_sender) = (query.clone(), error_sender.clone());
             std::thread::spawn(move || {
-                reader.try_query("SELECT pg_sleep(2.5), count(*) FROM _pg_guilds")
+                if let Err(error) = reader.try_query(&query) {
+                    drop(error_sender.send(format!("{error:#}")));
+                }
             });
         }
     });
@@ -413,6 +424,17 @@ fn mirror_adds_a_column_although_long_queries_always_overlap() {
         postgres.query("SELECT count(level) FROM _pg_guilds"),
         [["0"]]
     );
+    assert_eq!(errors.try_recv().ok(), None);
+}
+
+#[test]
+fn mirror_adds_a_column_although_long_queries_always_overlap() {
+    upgrade_beside_long_queries("_pg_guilds");
+}
+
+#[test]
+fn upgrade_of_two_tables_does_not_deadlock_with_queries_that_join_them() {
+    upgrade_beside_long_queries("_pg_said_events, _pg_guilds");
 }
 
 /// Mirrors each of `rows` into a table that has `indexes`, and checks that no value is lost.
@@ -472,6 +494,57 @@ fn different_texts_stay_different_under_a_unique_index() {
         let expected = json!([[rows[2]["name"]], ["a"]]);
         assert_eq!(json!(postgres.query(query)), expected);
     });
+}
+
+#[test]
+fn old_rows_do_not_violate_a_unique_index_but_a_real_duplicate_does() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.run_json("epoch schedule --set deployment_delay_slots=1 --devnet net");
+    let server = PostgresServer::start();
+    let databases = TestDatabase::list_both(&server, &devnet);
+    let table = create_table("guilds", "u16", &list_fields(&[("name", json!("string"))]));
+    let abi = deploy_store(&devnet, &[table], json!([]), "");
+    let set_name = |key: u16, name: &str| {
+        let row = abi.encode_row("guilds", &json!(key), &json!({ "name": name }));
+        ("set", row.unwrap())
+    };
+    // The last row is on the second page.
+    let keys = Vec::from_iter(0..=1_000);
+    for keys in keys.chunks(50) {
+        let actions = keys.iter().map(|key| set_name(*key, &format!("n{key}")));
+        run_actions(&devnet, &Vec::from_iter(actions));
+    }
+    let height = devnet.get_height("p0");
+    run_actions(&devnet, &[set_name(0, "renamed")]);
+    run_actions(&devnet, &[set_name(1_000, "n0")]);
+    for database in &databases {
+        (database.spawn_mirror(&devnet, "--until-height 0"))
+            .wait_for_exit()
+            .expect_success();
+        database.query("CREATE UNIQUE INDEX guild_names ON _pg_guilds (name)");
+    }
+    recover_at_height(&devnet, height);
+    devnet.wait_for_height("p0", height + 1);
+
+    for database in &databases {
+        let select_reply = |path: &str| {
+            // A transaction copies for this long, so that each page gets its own.
+            if path.contains("/guilds/rows") {
+                std::thread::sleep(Duration::from_millis(500));
+            }
+            Reply::Forward(devnet.get_url("p0"))
+        };
+        let run_mirror = |options: &str| database.spawn_mirror(&devnet, options).wait_for_exit();
+        intercept_requests("--until-height 0", run_mirror, select_reply).expect_success();
+        let query = "SELECT count(*) FROM _pg_guilds WHERE name = 'n' || key";
+        assert_eq!(database.query(query), [["1001"]]);
+    }
+    run_actions(&devnet, &[set_name(1_000, "n0")]);
+    for database in &databases {
+        (database.spawn_mirror(&devnet, "--until-height 0"))
+            .wait_for_exit()
+            .expect_failure("cannot insert into _pg_guilds");
+    }
 }
 
 #[test]
