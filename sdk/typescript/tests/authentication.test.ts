@@ -41,10 +41,10 @@ test.each([
   const error = { code: "rate_limited", message: "", retryable: true, details: {} };
   const fetch = () => Promise.resolve(Response.json({ error }, { status: 429 }));
   const session = await createSession();
-  const { height } = await createClient(devnet.getUrl()).client.getAccount("player0");
+  // The session's receipt can precede the state that has its key.
   await expect
-    .poll(async () => (await createClient(devnet.getUrl(index)).client.getAccount("player0")).height)
-    .toBeGreaterThanOrEqual(height);
+    .poll(async () => (await createClient(devnet.getUrl(index)).client.getAccount("player0")).keys)
+    .toContainEqual(expect.objectContaining({ public_key: session.keys[0]?.publicKey }));
   const { client, replies } = createClient(devnet.getUrl(index), { fetch });
   client.setSigner(session);
   const arcade = await client.loadContract("arcade");
