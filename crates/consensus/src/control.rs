@@ -103,6 +103,11 @@ pub enum Body {
         /// The most fuel after a draw that the sender is fast enough for.
         fuel: u64,
     },
+    /// Accompanies each heartbeat, so that a producer knows whether its host is far busier than the others.
+    BusyTime {
+        /// The part of a recent slot in which the sender replayed or did not run.
+        time_us: u32,
+    },
 }
 
 /// Orders the statuses of one process.
@@ -220,6 +225,8 @@ impl<A: Application> ControlActor<A> {
                     if self.status.is_draw_fuel_limited(fuel) {
                         self.sender.send(&Recipients::All, Body::DrawCapacity { fuel });
                     }
+                    let busy_time = self.turns.update(|monitor, _| monitor.loads.get_own_time());
+                    self.sender.send(&Recipients::All, Body::BusyTime { time_us: busy_time.as_micros() as u32 });
                     if !self.status.can_vote() {
                         self.sender.send(&Recipients::All, Body::NotVoting);
                     }
@@ -292,6 +299,9 @@ impl<A: Application> ControlActor<A> {
                 }
             }
             Body::DrawCapacity { fuel } => self.status.record_draw_fuel(&key, fuel),
+            Body::BusyTime { time_us } => self.update_monitor(&key, |monitor, index| {
+                (monitor.loads).record_report(index, Duration::from_micros(time_us.into()))
+            }),
             Body::Reserved(_) => {}
             _ if epoch != self.sender.epoch => {}
             Body::Beacon { view, .. } => {

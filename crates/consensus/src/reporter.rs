@@ -67,9 +67,9 @@ impl<A: Application> Reporter for EngineReporter<A> {
         let (epoch, view) = (self.epoch.epoch, activity.view().get());
         match activity {
             Activity::Notarization(notarization) => {
-                self.turns
-                    .update(|monitor, now| monitor.record_notarization(view, now));
                 let block_id = Hash(notarization.proposal.payload.0);
+                self.turns
+                    .update(|monitor, now| monitor.record_notarization(view, block_id, now));
                 self.gate
                     .lock()
                     .record_certificate(ViewCertificate::Notarization(notarization));
@@ -117,7 +117,8 @@ impl<A: Application> Reporter for EngineReporter<A> {
             Activity::NullifyFinalize(votes) => self.report_equivocation(votes.signer(), view),
             // The mesh has authenticated the signer of a vote.
             Activity::Notarize(vote) => self.turns.update(|monitor, now| {
-                monitor.record_notarize_vote(vote.signer().into(), view, now)
+                let block_id = Hash(vote.proposal.payload.0);
+                monitor.record_notarize_vote(vote.signer().into(), view, block_id, now)
             }),
             Activity::Nullify(vote) => self.turns.update(|monitor, now| {
                 monitor.record_nullify_vote(vote.signer().into(), view, now)

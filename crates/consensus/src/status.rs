@@ -282,12 +282,18 @@ impl ConsensusStatus {
             .collect()
     }
 
-    /// Makes this producer decline its next turns, because its block of `view` was far smaller than
-    /// other leaders' although transactions were waiting.
-    pub fn report_small_block(&self, view: u64) {
+    /// Records that the node has spent `elapsed` on another leader's block.
+    pub fn record_replay_time(&self, elapsed: Duration) {
         if let Some(turns) = self.get_turns() {
-            turns.update(|monitor, _| monitor.record_small_block(view));
+            turns.update(|monitor, _| monitor.loads.record_busy_period(elapsed));
         }
+    }
+
+    /// Returns how much more of a slot this producer is busy than the median one.
+    pub fn get_excess_busy_time(&self) -> Duration {
+        (self.get_turns()).map_or(Duration::ZERO, |turns| {
+            turns.update(|monitor, _| monitor.get_excess_busy_time())
+        })
     }
 
     /// Takes the `schedule` after the node's last final block, from which it elects the leaders.

@@ -7,6 +7,7 @@
 mod deadline;
 mod lag;
 mod liveness;
+mod load;
 mod reputation;
 mod signals;
 #[cfg(test)]

@@ -129,7 +129,7 @@ pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<NetworkState
         let Some(depth) = status.depth.filter(|_| is_due) else {
             continue;
         };
-        let Some(address) = choose_probe_address(&shared, depth, stalled_ticks) else {
+        let Some(address) = choose_probe_address(&shared, depth, stalled_ticks, is_far) else {
             continue;
         };
         // A node that is overloaded or catching up receives blocks late whichever parent it has.
@@ -177,7 +177,12 @@ pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<NetworkState
 
 /// Followers probe followers, so the probes that a node answers do not grow with the network.
 /// Only the first two levels, whose size the fan-outs bound, regularly probe producers.
-fn choose_probe_address(shared: &NetworkState, depth: usize, stalled_ticks: u32) -> Option<String> {
+fn choose_probe_address(
+    shared: &NetworkState,
+    depth: usize,
+    stalled_ticks: u32,
+    is_far: bool,
+) -> Option<String> {
     let parent_address = shared.tree.lock().get_parent_address();
     let is_parent = |address: &str| parent_address.as_deref() == Some(address);
     let is_long_stall = stalled_ticks >= LONG_STALL_TICKS && stalled_ticks.is_power_of_two();
@@ -194,11 +199,14 @@ fn choose_probe_address(shared: &NetworkState, depth: usize, stalled_ticks: u32)
     } else {
         SEED_PROBE_RATIO
     });
+    // A parent that has become slow has neighbours, which earlier probes have found.
+    let prefers_near = is_far && depth == 1 && shared.draw_one_in(2);
     let mut addresses = shared.addresses.lock();
     let seed = prefers_seed
         .then(|| addresses.choose_seed(is_parent))
         .flatten();
-    seed.or_else(|| addresses.choose_address(role, is_parent))
+    seed.or_else(|| prefers_near.then(|| addresses.choose_near_producer(is_parent))?)
+        .or_else(|| addresses.choose_address(role, is_parent))
         .or(parent_address.clone())
 }
 

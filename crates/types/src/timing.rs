@@ -101,6 +101,11 @@ pub const LATE_VOTE_DELAY: Duration = scale_slot(400);
 /// A view that is nullified or late by more than this leaves the next leader too little of the slot.
 pub const COSTLY_VIEW_DURATION: Duration = SLOT.saturating_sub(LATE_VOTE_DELAY);
 
+/// A producer declines its turns while it has this much less of a slot to spare than the median producer.
+pub const MAX_EXCESS_BUSY_TIME: Duration = scale_slot(200);
+/// The time over which it averages that. One busy slot then stays below the excess.
+pub const BUSY_TIME_MEMORY: Duration = scale_slot(6_000);
+
 /// Returns whether the sum of `parts` is at most `whole`.
 const fn is_sum_within(mut parts: &[Duration], whole: Duration) -> bool {
     let mut sum = Duration::ZERO;

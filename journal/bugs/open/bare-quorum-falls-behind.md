@@ -7,4 +7,4 @@ was 60% idle. The region's return cost another 20 s. A follower that takes over 
 
 **Cause, as far as it is known.** The quorum then includes the slowest voters. A leader starts only at its block time, so building and replaying take turns. A node's admission judges by its own recent inclusions, not by the chain's spare capacity.
 
-**Test.** `known_issue_bare_quorum_carries_a_load_that_its_slowest_voters_can_replay`, in simulated time: p99 is about 2.8 s against 0.9 s with all regions. It covers neither the return nor the follower.
+**Test.** `bare_quorum_carries_a_load_that_its_slowest_voters_can_replay`, in simulated time: p99 is about 2.8 s against 0.9 s with all regions. It covers neither the return nor the follower.

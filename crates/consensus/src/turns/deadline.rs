@@ -10,13 +10,14 @@ use std::time::{Duration, SystemTime};
 
 use meterchain_crypto::get_quorum;
 use meterchain_types::timing::{
-    BUILD_START_TIMEOUT, COSTLY_VIEW_DURATION, LATE_VOTE_DELAY, LOCAL_LATE_VOTE_DELAY, SLOT,
-    STATUS_INTERVAL, TICK, VIEW_TIMEOUT,
+    BUILD_START_TIMEOUT, COSTLY_VIEW_DURATION, LATE_VOTE_DELAY, LOCAL_LATE_VOTE_DELAY,
+    MAX_EXCESS_BUSY_TIME, SLOT, STATUS_INTERVAL, TICK, VIEW_TIMEOUT,
 };
-use meterchain_types::{EpochConfig, LeaderSchedule, MissedTurns, Name, Producer};
+use meterchain_types::{EpochConfig, Hash, LeaderSchedule, MissedTurns, Name, Producer};
 
 use super::lag::LagDetector;
 use super::liveness::{Availability, Liveness};
+use super::load::Loads;
 use super::reputation::{MissingVote, ProducerReport, Reputation, SkipReason};
 
 /// Messages are kept for this many views on either side of the current one.
@@ -30,7 +31,9 @@ struct ViewRecord {
     /// The leader that the engine has elected.
     leader: Option<usize>,
     nullify_times: BTreeMap<usize, SystemTime>,
-    notarize_times: BTreeMap<usize, SystemTime>,
+    /// When each producer has voted, and for which block.
+    notarize_times: BTreeMap<usize, (SystemTime, Hash)>,
+    notarized_id: Option<Hash>,
     /// When the replay of each producer that has voted before its end has ended, if it has.
     replay_times: BTreeMap<usize, Option<SystemTime>>,
     notarization_time: Option<SystemTime>,
@@ -51,14 +54,14 @@ struct ViewRecord {
     has_wrong_body: bool,
     /// Whether this producer leads, and its build has stalled while its disk has not.
     is_build_stuck: bool,
-    /// Whether the block is this producer's own, and too small.
-    is_block_small: bool,
 }
 
 impl ViewRecord {
-    /// Returns when the producer `index` had both voted for the block and replayed it.
+    /// Returns when the producer `index` had both voted for the block and replayed it. A vote for another
+    /// block than the notarized one is none.
     fn get_completion_time(&self, index: usize) -> Option<SystemTime> {
-        let vote_time = *self.notarize_times.get(&index)?;
+        let (vote_time, _) = *(self.notarize_times.get(&index))
+            .filter(|(_, block_id)| self.notarized_id.is_none_or(|id| id == *block_id))?;
         match self.replay_times.get(&index) {
             Some(replay_time) => replay_time.map(|time| time.max(vote_time)),
             None => Some(vote_time),
@@ -107,6 +110,7 @@ pub(crate) struct TurnMonitor {
     pub counted_tick: Duration,
     /// Whether this producer's last status was [`Availability::Stalled`], which `liveness` knows only of peers.
     pub is_stalled: bool,
+    pub loads: Loads,
     reputation: Reputation,
     /// The round trip within which this producer reaches a quorum.
     quorum_round_trip: Duration,
@@ -127,6 +131,7 @@ impl TurnMonitor {
             lag: LagDetector::default(),
             counted_tick: TICK,
             is_stalled: false,
+            loads: Loads::new(producer_count, own_index),
             reputation: Reputation::new(producer_count, fault_bound),
             quorum_round_trip: Duration::ZERO,
             views: BTreeMap::new(),
@@ -375,12 +380,51 @@ impl TurnMonitor {
             .or(is_declined.then_some(SkipReason::Declined))
     }
 
-    /// Returns whether a substitute leads `view`, whose regular leader is fit for its next turn.
+    /// Returns whether a substitute leads `view`, whose regular leader is fit for its next turn. A busy
+    /// one only gives its substitute up to an absent producer, since a run of skips costs more than one.
     fn can_return(&self, view: u64) -> bool {
+        let mut unreplaced_leaders = self.schedule.list_unreplaced_leaders();
+        let is_substitute_needed =
+            unreplaced_leaders.any(|leader| self.is_absent(self.get_index(Some(leader))));
         self.find_replaced_leader(view).is_some_and(|index| {
             !self.is_absent(index)
                 && (self.reputation).has_recovered(index, view + self.producer_count as u64)
+                && (is_substitute_needed
+                    || !(self.list_busy_producers().iter().take(self.fault_bound))
+                        .any(|other| *other == index))
         })
+    }
+
+    fn list_excess_times(&self) -> Vec<(usize, Duration)> {
+        (self.loads).list_excess_times(self.fault_bound, |index| !self.liveness.is_silent(index))
+    }
+
+    /// Returns how much more of a slot this producer is busy than the median one.
+    pub fn get_excess_busy_time(&self) -> Duration {
+        let mut times = self.list_excess_times().into_iter();
+        (times.find(|(index, _)| *index == self.liveness.own_index))
+            .map_or(Duration::ZERO, |(_, time)| time)
+    }
+
+    /// Returns the producers that would lead badly, the busiest first.
+    fn list_busy_producers(&self) -> Vec<usize> {
+        let times = self.list_excess_times().into_iter();
+        (times.filter_map(|(index, time)| (time > MAX_EXCESS_BUSY_TIME).then_some(index))).collect()
+    }
+
+    /// Returns whether this producer is busy, and fewer than `f` others lose their turn in `view` for their
+    /// reputation or are busier.
+    fn is_too_busy_to_lead(&self, view: u64) -> bool {
+        let (own_index, busy_indexes) = (self.liveness.own_index, self.list_busy_producers());
+        let Some(rank) = busy_indexes.iter().position(|index| *index == own_index) else {
+            return false;
+        };
+        let is_reachable = |index| !self.liveness.is_silent(index);
+        let skipped_indexes = (0..self.producer_count).filter(|&index| {
+            busy_indexes[..rank].contains(&index)
+                || (self.reputation.find_skip_reason(index, view, is_reachable)).is_some()
+        });
+        skipped_indexes.count() < self.fault_bound && !self.is_rotation_lost()
     }
 
     fn is_absent(&self, index: usize) -> bool {
@@ -438,7 +482,7 @@ impl TurnMonitor {
         self.update_record(view, |record| record.skipping_voters.extend([index]));
     }
 
-    /// Declines this producer's next turn if its last one failed or more than `f` voters will skip it,
+    /// Declines this producer's next turn if its last one failed, it is busy or more than `f` voters will skip it,
     /// and returns that view. It then makes no draft in vain, and the other voters need not wait a
     /// round of votes to learn of the skip.
     pub fn decline_next_turn(&mut self) -> Option<u64> {
@@ -448,6 +492,7 @@ impl TurnMonitor {
             .find(|view| self.get_leader(*view) == own_index)?;
         let record = self.views.get(&view);
         let is_skipped = self.predict_skip_reason(view) == Some(SkipReason::FailedTurns)
+            || view <= current_view + SKIP_NOTICE_VIEW_COUNT && self.is_too_busy_to_lead(view)
             || record.is_some_and(|record| record.skipping_voters.len() > self.fault_bound);
         (is_skipped && record.is_none_or(|record| !record.has_build)).then(|| {
             self.record_decline(own_index, view);
@@ -504,9 +549,18 @@ impl TurnMonitor {
         self.update_record(view, |record| record.has_wrong_body = true);
     }
 
-    pub fn record_notarize_vote(&mut self, signer: usize, view: u64, now: SystemTime) {
+    pub fn record_notarize_vote(
+        &mut self,
+        signer: usize,
+        view: u64,
+        block_id: Hash,
+        now: SystemTime,
+    ) {
         self.update_record(view, |record| {
-            record.notarize_times.entry(signer).or_insert(now);
+            record
+                .notarize_times
+                .entry(signer)
+                .or_insert((now, block_id));
         });
     }
 
@@ -524,17 +578,13 @@ impl TurnMonitor {
         });
     }
 
-    pub fn record_notarization(&mut self, view: u64, now: SystemTime) {
+    pub fn record_notarization(&mut self, view: u64, block_id: Hash, now: SystemTime) {
         self.lag.record_notarization(view);
         self.update_record(view, |record| {
             record.has_proposal = true;
+            record.notarized_id = Some(block_id);
             record.notarization_time.get_or_insert(now);
         });
-    }
-
-    /// Counts this producer's own turn in `view` as failed, although it made a block.
-    pub fn record_small_block(&mut self, view: u64) {
-        self.update_record(view, |record| record.is_block_small = true);
     }
 
     pub fn record_finalization(&mut self) {
@@ -557,7 +607,7 @@ impl TurnMonitor {
 
     /// Returns whether `index` votes and leads in time, which makes it fit to relay a block.
     pub fn is_prompt(&self, index: usize) -> bool {
-        self.reputation.is_prompt(index)
+        self.reputation.is_prompt(index) && !self.list_busy_producers().contains(&index)
     }
 
     pub fn create_report(&self, index: usize) -> ProducerReport {
@@ -587,19 +637,14 @@ impl TurnMonitor {
             false => duration,
         };
         let is_excused = is_notarized && turn.has_awaited_stall;
-        if delay > COSTLY_VIEW_DURATION && !is_excused || record.is_block_small {
+        if delay > COSTLY_VIEW_DURATION && !is_excused {
             // The voters stop counting when they give the view up, which a stalled leader does not see.
             // Its own backoff must not outlast theirs, or it declines the turns that they return to it.
             let delay = match turn.leader == self.liveness.own_index {
                 true => delay.min(SLOT),
                 false => delay,
             };
-            (self.reputation).record_failure(
-                turn.leader,
-                turn.view,
-                delay,
-                is_notarized && !record.is_block_small,
-            );
+            (self.reputation).record_failure(turn.leader, turn.view, delay, is_notarized);
         } else if is_notarized {
             self.reputation.record_success(turn.leader);
         }

@@ -21,7 +21,7 @@ pub enum SkipReason {
     Unreachable,
     /// Its votes for more than `f` blocks of the last rotation were late or missing.
     LateVotes,
-    /// It is waiting out the backoff after a turn that failed late, took long or made too small a block.
+    /// It is waiting out the backoff after a turn that failed late or took long.
     FailedTurns,
     /// It has recovered, so its substitute was skipped, which returns its turns to it.
     Returning,

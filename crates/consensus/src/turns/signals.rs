@@ -68,6 +68,8 @@ pub(crate) async fn send_statuses(
             control.send(&Recipients::All, Body::Beacon { view, elapsed_ms });
         }
         clock.sleep(TICK).await;
+        let elapsed = clock.current().duration_since(now).unwrap_or_default();
+        turns.update(|monitor, _| monitor.loads.record_tick(elapsed));
     }
 }
 

@@ -2,13 +2,14 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use meterchain_types::timing::{MAX_PRODUCER_PAUSE, STATUS_INTERVAL, TICK, VIEW_TIMEOUT};
-use meterchain_types::{EpochConfig, LeaderSchedule, MissedTurn, Producer, Version};
+use meterchain_types::{EpochConfig, Hash, LeaderSchedule, MissedTurn, Producer, Version};
 
 use super::liveness::{DiskStallDetector, StallDetector};
 use super::{Availability, SkipReason, TurnMonitor};
 
 const PRODUCER_COUNT: usize = 21;
 const OWN_INDEX: usize = 20;
+const BLOCK_ID: Hash = Hash([1; 32]);
 const VIEW_TIMEOUT_MS: u128 = VIEW_TIMEOUT.as_millis();
 
 /// Producer 20 of epoch 0, in which producer `view mod 21` leads.
@@ -72,6 +73,13 @@ impl Fixture {
         indexes.for_each(|index| (self.monitor.liveness).record_availability(index, availability));
     }
 
+    fn set_busy_times(&mut self, busy_indexes: &[usize]) {
+        for index in 0..PRODUCER_COUNT {
+            let time_ms = 100 + 150 * u64::from(busy_indexes.contains(&index));
+            (self.monitor.loads).record_report(index, Duration::from_millis(time_ms));
+        }
+    }
+
     fn advance_ms(&mut self, duration_ms: u128) {
         for _ in 0..duration_ms / TICK.as_millis() {
             self.now += TICK;
@@ -99,9 +107,10 @@ impl Fixture {
     fn finalize_view(&mut self, late_voters: &[usize]) {
         self.advance_ms(500);
         for index in (0..PRODUCER_COUNT).filter(|index| !late_voters.contains(index)) {
-            (self.monitor).record_notarize_vote(index, self.view, self.now);
+            (self.monitor).record_notarize_vote(index, self.view, BLOCK_ID, self.now);
         }
-        self.monitor.record_notarization(self.view, self.now);
+        self.monitor
+            .record_notarization(self.view, BLOCK_ID, self.now);
         self.monitor.record_finalization();
         self.enter_next_view();
     }
@@ -317,7 +326,7 @@ fn view_ends_once_no_quorum_is_left_unless_it_is_notarized() {
     fixture.monitor.record_block(fixture.view);
     fixture
         .monitor
-        .record_notarization(fixture.view, fixture.now);
+        .record_notarization(fixture.view, BLOCK_ID, fixture.now);
     assert_eq!(fixture.monitor.find_expiry(), None);
 }
 
@@ -349,7 +358,7 @@ fn late_vote_for_its_own_parent_does_not_skip_a_leader() {
         let mut fixture = Fixture::new();
         (0..first_late_view).for_each(|_| fixture.finalize_view(&[]));
         (first_late_view..7).for_each(|_| fixture.finalize_view(&[8]));
-        (fixture.monitor).record_notarization(fixture.view, fixture.now);
+        (fixture.monitor).record_notarization(fixture.view, BLOCK_ID, fixture.now);
         fixture.advance_ms(300);
         fixture.enter_next_view();
         assert_eq!(fixture.monitor.find_expiry(), expected);
@@ -393,18 +402,58 @@ fn turn_that_fails_late_is_retried_after_two_rotations() {
 }
 
 #[test]
-fn producer_declines_one_turn_after_a_small_block_and_three_after_the_next() {
+fn busy_producer_declines_three_views_ahead_unless_its_draft_has_begun_or_f_others_are_skipped() {
+    for (has_build, late_count, is_declined) in
+        [(false, 5, true), (true, 0, false), (false, 6, false)]
+    {
+        let mut fixture = Fixture::new();
+        fixture.count_turns(1, |_| Vec::from_iter(0..late_count));
+        fixture.set_busy_times(&[OWN_INDEX]);
+        let view = fixture.view + OWN_INDEX as u64;
+        while fixture.view + 3 < view {
+            assert_eq!(fixture.monitor.decline_next_turn(), None);
+            fixture.finalize_view(&Vec::from_iter(0..late_count));
+        }
+        if has_build {
+            fixture.monitor.record_build(None, view);
+        }
+        let expected = is_declined.then_some(view);
+        assert_eq!(fixture.monitor.decline_next_turn(), expected);
+    }
+}
+
+#[test]
+fn votes_for_other_blocks_count_as_missing() {
     let mut fixture = Fixture::new();
-    for expected_turn_counts in [&[0][..], &[0, 0, 0]] {
-        while fixture.get_leader() != OWN_INDEX {
-            fixture.finalize_view(&[]);
-        }
-        assert!(!fixture.monitor.is_skipped(fixture.view));
-        fixture.monitor.record_small_block(fixture.view);
+    for _ in 0..PRODUCER_COUNT {
+        (fixture.monitor).record_notarize_vote(0, fixture.view, Hash([2; 32]), fixture.now);
+        fixture.finalize_view(&[0]);
+    }
+    assert_eq!(fixture.monitor.find_expiry(), Some(SkipReason::LateVotes));
+}
+
+#[test]
+fn voters_skip_no_leader_for_its_busy_time_and_relay_through_others() {
+    let mut fixture = Fixture::new();
+    fixture.set_busy_times(&[1]);
+    assert_eq!(fixture.count_turns(1, |_| Vec::new()), [1; PRODUCER_COUNT]);
+    assert!(fixture.monitor.is_prompt(0) && !fixture.monitor.is_prompt(1));
+}
+
+#[test]
+fn busy_producer_keeps_its_substitute_until_it_recovers_or_an_absent_producer_lacks_one() {
+    for (busy_indexes, silent_indexes, expected) in [
+        (vec![1], vec![], None),
+        (vec![], vec![], Some(SkipReason::Returning)),
+        (vec![1], vec![5], Some(SkipReason::Returning)),
+    ] {
+        let mut fixture = Fixture::new();
+        let turns = [(1, MissedTurn::Substitute(11)), (5, MissedTurn::Penalty(3))];
+        (fixture.monitor).set_schedule(LeaderSchedule::new(fixture.epoch.clone(), turns.into()));
+        fixture.set_busy_times(&busy_indexes);
+        fixture.silent_indexes = silent_indexes;
         fixture.finalize_view(&[]);
-        for &expected in expected_turn_counts {
-            assert_eq!(fixture.count_turns(1, |_| Vec::new())[OWN_INDEX], expected);
-        }
+        assert_eq!(fixture.monitor.find_expiry(), expected);
     }
 }
 
@@ -413,7 +462,7 @@ fn failed_leader_declines_its_next_turn_in_advance_unless_its_draft_has_begun() 
     for has_build in [false, true] {
         let mut fixture = Fixture::new();
         (0..OWN_INDEX).for_each(|_| fixture.finalize_view(&[]));
-        fixture.monitor.record_small_block(fixture.view);
+        fixture.advance_ms(1_000);
         let view = fixture.view + PRODUCER_COUNT as u64;
         (0..10).for_each(|_| fixture.finalize_view(&[]));
         if has_build {
@@ -550,7 +599,7 @@ fn elected_leader_outlasts_a_change_of_the_schedule() {
 fn block_holders_are_its_leader_and_its_voters_until_they_miss_a_status() {
     let mut fixture = Fixture::new();
     for index in [3, 4] {
-        (fixture.monitor).record_notarize_vote(index, fixture.view, fixture.now);
+        (fixture.monitor).record_notarize_vote(index, fixture.view, BLOCK_ID, fixture.now);
     }
     fixture.silent_indexes = vec![0, 3];
     let holders = [100, 40].map(|duration_ms| {
@@ -614,7 +663,7 @@ fn lagging_voters_end_only_a_view_that_one_has_given_up_and_the_others_can_nulli
 fn notarized_view_whose_stream_has_another_body_ends_after_two_slots() {
     let mut fixture = Fixture::new();
     fixture.monitor.record_block(fixture.view);
-    (fixture.monitor).record_notarization(fixture.view, fixture.now);
+    (fixture.monitor).record_notarization(fixture.view, BLOCK_ID, fixture.now);
     fixture.monitor.record_wrong_body(fixture.view);
     assert_eq!(fixture.wait_for_expiry(), (1_000, SkipReason::Declined));
 }

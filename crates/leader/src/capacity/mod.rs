@@ -216,13 +216,6 @@ impl Capacity {
         self.select_quorum_value(f64::INFINITY, get_rate) as u64
     }
 
-    /// Returns whether a quorum has replayed recent blocks more than twice as fast as this node.
-    /// The slowdown cannot tell, since leading and replaying are different work.
-    pub fn is_node_slow(&self) -> bool {
-        let own = self.get_baseline();
-        self.select_quorum_value(1.0, |voter| 1.0 / voter.get_replay_ratio(&own)) > 2.0
-    }
-
     /// Returns what the disks of this node and of a quorum can take from one block.
     pub fn get_storage_budget(&self) -> StorageBudget {
         let select_count = |get_count: fn(&StorageBudget) -> u64| {

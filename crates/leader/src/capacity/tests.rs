@@ -353,17 +353,6 @@ fn fast_leader_knows_the_replay_time_from_other_leaders_blocks() {
 }
 
 #[test]
-fn node_is_slow_only_if_a_quorum_replays_twice_as_fast() {
-    for (fast_count, expected) in [(13, false), (14, true)] {
-        let mut network = Network::new(&[(fast_count, 1), (20 - fast_count, 3)], |_| 1);
-        (0..5).for_each(|_| network.replay_other_block());
-        network.capacity.replay_rate = network.voters[19].replay_rate;
-        network.run_turn();
-        assert_eq!(network.capacity.is_node_slow(), expected);
-    }
-}
-
-#[test]
 fn large_transaction_leaves_a_bounded_time_for_light_ones_only() {
     let mut capacity = begin_stream(&["p1".parse().unwrap()], 1);
     capacity.publish_stream(Uptime::ZERO);

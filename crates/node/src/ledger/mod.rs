@@ -296,10 +296,17 @@ impl Ledger {
         while self.load_stored_block()? {}
         self.request_missing_blocks();
         if let Some(task) = self.fork_choice.find_replay_task(self.proposer.get_turn()) {
+            let start_time = self.services.timers.get_uptime();
             self.replay_sealed_block(task).await?;
+            self.report_replay_time(start_time);
             return Ok(Some(Uptime::ZERO));
         }
-        if self.run_proposer().await? || self.replay_stream_chunk()? {
+        if self.run_proposer().await? {
+            return Ok(Some(Uptime::ZERO));
+        }
+        let start_time = self.services.timers.get_uptime();
+        if self.replay_stream_chunk()? {
+            self.report_replay_time(start_time);
             return Ok(Some(Uptime::ZERO));
         }
         let deadlines = [
@@ -308,6 +315,12 @@ impl Ledger {
             self.block_sync.get_deadline(),
         ];
         Ok(deadlines.into_iter().flatten().min())
+    }
+
+    fn report_replay_time(&self, start_time: Uptime) {
+        if let Some(mesh) = &self.services.mesh {
+            (mesh.status).record_replay_time(self.services.timers.get_uptime() - start_time);
+        }
     }
 
     fn release_final_shares(&mut self) -> Result<(), LocalFault> {
@@ -349,7 +362,10 @@ impl Ledger {
         );
         let is_behind = self.block_sync.get_status() > SyncStatus::Current;
         // The parent becomes final early in a turn, and packing it would take cores from the build.
-        (self.services.history).set_packing_deferred(is_behind || self.build.is_some());
+        // One of two producers builds too often to wait for a pause.
+        let producer_count = self.fork_choice.get_final_state().epoch.producers.len();
+        let is_leading = self.build.is_some() && producer_count > 2;
+        (self.services.history).set_packing_deferred(is_behind || is_leading);
         let is_far_behind = self.block_sync.get_status() >= SyncStatus::Behind;
         let update =
             (self.fork_choice).update_progress(&self.services.progress.borrow(), is_far_behind);

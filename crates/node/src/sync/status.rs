@@ -9,7 +9,7 @@ use meterchain_consensus::EpochStart;
 use meterchain_crypto::get_quorum;
 use meterchain_network::{LocalStatus, NetworkStatus};
 use meterchain_storage::HistoryStore;
-use meterchain_types::timing::EARLY_VOTE_TIME;
+use meterchain_types::timing::{EARLY_VOTE_TIME, MAX_EXCESS_BUSY_TIME};
 use meterchain_types::{LocalFault, PublicKey, get_block_time_us};
 use tokio::sync::watch;
 use tracing::{info, warn};
@@ -76,6 +76,7 @@ impl StatusPublisher {
             self.listener.publish_sync_report(report.clone());
             is_ready = verdict.is_ready;
             (status.is_ready, status.quorum_delay) = (is_ready, verdict.reported_delay);
+            status.quorum_delay += self.get_host_delay();
             if let Some(mesh) = self.mesh.clone() {
                 status.is_cut_off = Arc::new(move || !mesh.status.is_connected());
             }
@@ -94,6 +95,13 @@ impl StatusPublisher {
                     .send_replace(find_epoch_start(&state, &self.history)?);
             }
         }
+    }
+
+    /// Returns about how long a message waits for this producer's busy host, so that its children prefer
+    /// another. Healthy hosts differ by up to half of the excess at which a producer declines its turns.
+    fn get_host_delay(&self) -> Duration {
+        let excess_time = (self.mesh.as_ref()).map(|mesh| mesh.status.get_excess_busy_time());
+        (excess_time.filter(|time| *time > MAX_EXCESS_BUSY_TIME / 2)).unwrap_or_default() / 2
     }
 
     /// `start_height` is the node's final height at its start.

@@ -115,8 +115,7 @@ fn known_issue_two_thin_uplinks_of_seven_keep_the_99th_percentile_within_750_ms(
 
 /// Their hosts withhold a third of their time. Without that, the 99th percentile is 714 ms.
 #[test]
-#[should_panic(expected = "known issue: late leaders raise the p99")]
-fn known_issue_two_busy_hosts_of_seven_keep_the_99th_percentile_of_four_regions_within_850_ms() {
+fn two_busy_hosts_of_seven_keep_the_99th_percentile_of_four_regions_within_850_ms() {
     let mut scenario = Scenario {
         topology: Topology::create_four_regions(),
         transfers_per_second: 80,
@@ -127,10 +126,30 @@ fn known_issue_two_busy_hosts_of_seven_keep_the_99th_percentile_of_four_regions_
         scenario.add_fault(start_ms + 70, 550, [3], Fault::Pause);
     }
     let latency_ms = run_checked(&scenario).get_window_latency_ms(8_000..22_000, 99);
-    assert!(
-        latency_ms <= 850,
-        "known issue: late leaders raise the p99 to {latency_ms} ms"
-    );
+    assert!(latency_ms <= 850, "p99 of {latency_ms} ms");
+}
+
+/// Neither is late enough to fail a turn.
+#[test]
+fn stalled_and_slow_producers_give_up_their_turns_and_get_them_back() {
+    let mut scenario = Scenario {
+        transfers_per_second: 100,
+        ..create_loaded_network(7, 44_000)
+    };
+    for start_ms in (0..20_000).step_by(160) {
+        scenario.add_fault(start_ms, 60, [2], Fault::Stall);
+    }
+    scenario.add_fault(0, 20_000, [5], Fault::SlowCpu { factor: 3 });
+    let report = run_checked(&scenario);
+    for name in ["p2", "p5"] {
+        let [busy_count, later_count] =
+            [8_000, 20_000].map(|start_ms| count_blocks(&report, name, start_ms));
+        assert!(
+            busy_count == later_count && later_count >= 3,
+            "{name}: {:?}",
+            report.producers
+        );
+    }
 }
 
 #[test]

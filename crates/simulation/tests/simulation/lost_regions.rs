@@ -83,8 +83,7 @@ fn voters_fetch_the_last_block_of_a_lost_region_from_the_nearest_one_that_has_it
 
 /// The slowest voters need 80% of their time for the load. With all regions, the 99th percentile is 889 ms.
 #[test]
-#[should_panic(expected = "known issue: a bare quorum falls behind")]
-fn known_issue_bare_quorum_carries_a_load_that_its_slowest_voters_can_replay() {
+fn bare_quorum_carries_a_load_that_its_slowest_voters_can_replay() {
     let mut scenario = Scenario {
         topology: Topology::create_four_regions(),
         transfers_per_second: 100,
@@ -94,8 +93,5 @@ fn known_issue_bare_quorum_carries_a_load_that_its_slowest_voters_can_replay() {
     scenario.add_fault(0, 24_000, [3, 6], Fault::SlowCpu { factor: 4 });
     scenario.cut_off_region(CUT_OFF_MS, 24_000 - CUT_OFF_MS, 0);
     let latency_ms = run_checked(&scenario).get_window_latency_ms(12_000..22_000, 99);
-    assert!(
-        latency_ms <= 1_200,
-        "known issue: a bare quorum falls behind, with a p99 of {latency_ms} ms"
-    );
+    assert!(latency_ms <= 1_200, "p99 of {latency_ms} ms");
 }

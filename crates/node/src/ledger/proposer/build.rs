@@ -10,7 +10,7 @@ use meterchain_mempool::Mempool;
 use meterchain_platform::{NodeEvent, emit_event};
 use meterchain_types::timing::{SEAL_LAG, STEP_TIME};
 use meterchain_types::{Block, BlockContext, Hash, LocalFault, Name};
-use tracing::{debug, warn};
+use tracing::debug;
 
 use super::BuildPlan;
 use super::tickets::TicketSettler;
@@ -415,17 +415,6 @@ impl Build {
         let (view, entry_count) = (self.round.view, block.entries.len());
         debug!(height = block.header.height, view, entry_count, ?limit, ?self.execution_time, slowdown, link_rate, "sealed a block");
         (services.metrics.turns).record_led_block(limit, self.execution_time, slowdown);
-        // Such a block is on time, so no voter objects, yet what it leaves out waits for a slot.
-        if limit == BlockLimit::Execution
-            && self.feedback.capacity.lock().is_node_slow()
-            && let Some(mesh) = &services.mesh
-        {
-            warn!(
-                entry_count,
-                "this producer cannot keep up as a leader, and declines its next turns"
-            );
-            mesh.status.report_small_block(view);
-        }
         Ok((block, state))
     }
 }
