@@ -15,6 +15,8 @@ const MAX_FOLLOWER_COUNT: usize = 32;
 const SHARED_FOLLOWER_COUNT: usize = 4;
 const OWN_SEED_SUSPENSION_TICKS: u64 = 20;
 const WARNING_INTERVAL_TICKS: u64 = 600;
+/// A peer with a shorter round trip is in this node's region.
+const MAX_NEAR_ROUND_TRIP: Duration = Duration::from_millis(20);
 
 /// The role of a peer, as the peer or a third node reported it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +37,8 @@ struct Entry {
     next_warning_tick: u64,
     /// The last measured delay to a producer through this peer.
     delay: Option<Duration>,
+    /// Whether any handshake has shown it in this node's region. A busy host lengthens the others.
+    is_near: bool,
 }
 
 /// Seeds, which are never evicted, and a random sample of other peers.
@@ -126,6 +130,28 @@ impl AddressBook {
         if let Some(entry) = self.entries.get_mut(address) {
             entry.delay = Some(delay);
         }
+    }
+
+    pub(crate) fn record_round_trip(&mut self, address: &str, round_trip: Duration) {
+        if let Some(entry) = self.entries.get_mut(address) {
+            entry.is_near |= round_trip <= MAX_NEAR_ROUND_TRIP;
+        }
+    }
+
+    pub(crate) fn is_near(&self, address: &str) -> bool {
+        self.entries.get(address).is_some_and(|entry| entry.is_near)
+    }
+
+    /// Returns a random peer of this node's region that is not suspended.
+    pub(crate) fn choose_near_address(
+        &mut self,
+        is_excluded: impl Fn(&str) -> bool,
+    ) -> Option<String> {
+        let near = self.entries.iter().filter(|(address, entry)| {
+            entry.is_near && entry.suspended_until <= self.tick && !is_excluded(address)
+        });
+        near.choose(&mut self.rng)
+            .map(|(address, _)| address.clone())
     }
 
     /// Returns a random one of the nearest producers that are measured and not suspended, or else

@@ -85,6 +85,7 @@ impl<E: Runtime> Peer<E> {
         shared.record_handshake(&peer.status);
         let mut addresses = shared.addresses.lock();
         addresses.record_delay(address, peer.get_route().delay);
+        addresses.record_round_trip(address, peer.round_trip);
         addresses.record_reported(&peer.status.producer_addresses, Role::Producer);
         addresses.record_reported(&peer.status.follower_addresses, Role::Follower);
         Ok(peer)
@@ -93,6 +94,11 @@ impl<E: Runtime> Peer<E> {
     /// Returns the route that this node would have as the peer's child.
     pub(crate) fn get_route(&self) -> Route {
         Route::new(self.round_trip, &self.status.path, &self.position)
+    }
+
+    /// Returns whether the peer is a producer that reports a delay of its own, as one on a busy host does.
+    pub(crate) fn is_impaired_producer(&self) -> bool {
+        self.status.path.len() == 1 && self.position.path_delay_us > 0
     }
 
     /// Sends `request`, and returns the frame of the response.

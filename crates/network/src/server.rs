@@ -9,7 +9,7 @@ use commonware_runtime::{Listener, ListenerOf, SinkOf, StreamOf};
 use crate::connection::{FrameReader, FrameWriter};
 use crate::error::PeerError;
 use crate::fair_pool::{FairPool, Lease};
-use crate::message::{Hello, Message};
+use crate::message::{Hello, Message, NodeId};
 use crate::peer::{HANDSHAKE_TIMEOUT, MAX_ROUND_TRIP, Peer};
 use crate::relay::serve_child;
 use crate::runtime::{Runtime, run_blocking, run_with_timeout};
@@ -23,6 +23,8 @@ const INBOUND_HANDSHAKE_TIMEOUT: Duration = MAX_ROUND_TRIP.saturating_mul(2);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(40);
 /// The pause after a failed `accept`, which usually means that file descriptors have run out.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
+/// How long a request waits for this node's own download of a range. The peer waits longer.
+const SHARED_RANGE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_BOUNDARIES_PER_RESPONSE: usize = 64;
 
 struct Server<H> {
@@ -119,7 +121,7 @@ impl<H: Host> Server<H> {
                     None
                 }
                 request => {
-                    self.answer_request(context, source.ip(), request, &mut writer)
+                    self.answer_request(context, source.ip(), hello.node_id, request, &mut writer)
                         .await?;
                     continue;
                 }
@@ -179,6 +181,7 @@ impl<H: Host> Server<H> {
         &self,
         context: &E,
         source: IpAddr,
+        peer_id: NodeId,
         request: Message,
         writer: &mut FrameWriter<E>,
     ) -> Result<(), PeerError> {
@@ -193,12 +196,29 @@ impl<H: Host> Server<H> {
                     .send_response(context, source, writer, encoding)
                     .await
             }
+            Message::GetBlocks { first_height, .. }
+                if (self.shared.history.get_final_height())
+                    .is_ok_and(|height| height < Some(first_height)) =>
+            {
+                let has_higher_id = peer_id > self.shared.node_id;
+                let arrival =
+                    (self.shared.shared_ranges).wait_for_frame(first_height, has_higher_id);
+                let frame = run_with_timeout(context, SHARED_RANGE_TIMEOUT, arrival).await;
+                let response = async { frame.ok()? };
+                (self
+                    .recent_queue
+                    .send_response(context, source, writer, response))
+                .await
+            }
             Message::GetBlocks {
                 first_height,
                 last_height,
             } => {
                 let status = SyncStatus::from_heights(first_height, self.shared.get_next_height());
-                let queue = if status < SyncStatus::FarBehind {
+                // A node that is far behind has no live traffic to protect.
+                let queue = if status < SyncStatus::FarBehind
+                    || self.shared.get_sync_status() == SyncStatus::FarBehind
+                {
                     &self.recent_queue
                 } else {
                     &self.bulk_queue

@@ -15,7 +15,7 @@ use crate::address_book::{AddressBook, Role};
 use crate::error::PeerError;
 use crate::message::{CertifiedHeader, Hello, NodeId, PeerStatus};
 use crate::relay::Tree;
-use crate::sync::SyncState;
+use crate::sync::{SharedRanges, SyncState};
 use crate::verifier::{BranchConflict, FinalityVerifier};
 use crate::{LineageOffer, LocalStatus, NetworkConfig, NetworkStatus, SyncStatus};
 
@@ -38,6 +38,7 @@ pub(crate) struct NetworkState {
     pub offer_receiver: tokio::sync::Mutex<mpsc::Receiver<LineageOffer>>,
     pub tree: Mutex<Tree>,
     pub sync: watch::Sender<SyncState>,
+    pub shared_ranges: SharedRanges,
     pub conflict: watch::Sender<Option<BranchConflict>>,
     /// Whether a conflict has stopped the node's ledger.
     pub has_stopped: AtomicBool,
@@ -99,6 +100,7 @@ impl NetworkState {
             verifier: Arc::new(verifier),
             addresses: Mutex::new(addresses),
             sync: watch::Sender::default(),
+            shared_ranges: SharedRanges::default(),
             conflict: watch::Sender::new(None),
             has_stopped: AtomicBool::new(false),
             delivery_signal: Notify::new(),

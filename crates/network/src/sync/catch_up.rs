@@ -11,6 +11,7 @@ use meterchain_types::FinalBlock;
 
 use super::fetcher::{FETCH_TICK, FetchEvent, RangeFetcher};
 use super::progress::ProgressEstimator;
+use super::region::RegionSources;
 use super::relaying::relay_newest_blocks;
 use super::snapshot_choice::{Backlog, ReplayMeter};
 use crate::runtime::Runtime;
@@ -53,14 +54,16 @@ impl<E: Runtime> CatchUp<E> {
         let mut is_requested = false;
         (shared.sync).send_modify(|sync| is_requested = sync.take_catch_up_request());
         let is_producer = shared.local.borrow().is_producer;
+        let mut fetcher = RangeFetcher::new(
+            context,
+            shared.clone(),
+            shared.verifier.clone(),
+            is_producer,
+            shared.config.limits.max_range_requests,
+        );
+        fetcher.region = Some(RegionSources::new(shared.clone()));
         Self {
-            fetcher: RangeFetcher::new(
-                context,
-                shared.clone(),
-                shared.verifier.clone(),
-                is_producer,
-                shared.config.limits.max_range_requests,
-            ),
+            fetcher,
             shared,
             policy,
             estimator: ProgressEstimator::new(FETCH_TICK),
@@ -121,6 +124,7 @@ impl<E: Runtime> CatchUp<E> {
             certified_height: self.shared.verifier.get_certified_height(),
             block_size: self.fetcher.schedule.get_block_size()?,
             state_bytes: local.state_bytes,
+            has_distant_peers: local.has_distant_peers,
         };
         (matches!(
             self.policy,

@@ -10,6 +10,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
 use super::range_request::RangeRequest;
+use super::region::RegionSources;
 use super::schedule::{FetchedRange, Schedule};
 use super::sources::SourceSelector;
 use crate::error::PeerError;
@@ -45,6 +46,8 @@ struct Operation {
     address: String,
     /// `None` for a connection attempt.
     range: Option<RangeInclusive<u64>>,
+    /// Whether it asks one of the [`RegionSources`], on a connection of its own.
+    is_regional: bool,
     start_tick: u64,
     abort_handle: AbortHandle,
 }
@@ -59,13 +62,15 @@ pub(super) struct RangeFetcher<E: Runtime> {
     pub schedule: Schedule,
     /// What peers serve below their latest range, by address.
     pub earlier_ranges: BTreeMap<String, Vec<Range<u64>>>,
+    /// Present for a catch-up.
+    pub region: Option<RegionSources>,
     context: Arc<E>,
     shared: Arc<NetworkState>,
     verifier: Arc<FinalityVerifier>,
     sources: SourceSelector,
     max_request_count: usize,
     idle_peers: Vec<Peer<E>>,
-    /// The peers that have supplied a verified range. Only they get several connections.
+    /// The peers that have supplied a verified range, except impaired producers. Only they get several connections.
     proven_addresses: BTreeSet<String>,
     operations: BTreeMap<u64, Operation>,
     next_operation_id: u64,
@@ -91,6 +96,7 @@ impl<E: Runtime> RangeFetcher<E> {
         Self {
             schedule: Schedule::new(max_request_count),
             earlier_ranges: BTreeMap::new(),
+            region: None,
             tick_timer: context.sleep(FETCH_TICK).boxed(),
             context: Arc::new(context),
             shared,
@@ -163,6 +169,9 @@ impl<E: Runtime> RangeFetcher<E> {
     pub(super) fn start_operations(&mut self, missing: RangeInclusive<u64>) {
         self.next_height = *missing.start();
         self.abort_requests(|_, range| range.end() < missing.start());
+        if let Some(region) = &mut self.region {
+            region.remove_old_ranges(self.next_height);
+        }
         if let Some(range) = self.find_overdue_range(&missing) {
             if !self.request_range(range) {
                 return self.connect_peers(1);
@@ -223,13 +232,16 @@ impl<E: Runtime> RangeFetcher<E> {
             if is_aborted {
                 operation.abort_handle.abort();
                 self.proven_addresses.remove(&operation.address);
+                if let Some(region) = &mut self.region {
+                    region.proven_addresses.remove(&operation.address);
+                }
             }
             !is_aborted
         });
     }
 
-    /// Asks the nearest idle peer that has not been asked for the start of `range`, and returns whether
-    /// there was one. Peers that lack that block are disconnected.
+    /// Asks the nearest idle peer that has not been asked for the start of `range`, or its region before a
+    /// distant one, and returns whether there was one. Peers that lack that block are disconnected.
     fn request_range(&mut self, range: RangeInclusive<u64>) -> bool {
         let (first_height, last_height) = range.into_inner();
         let find_stored_height = |Peer {
@@ -256,12 +268,34 @@ impl<E: Runtime> RangeFetcher<E> {
         let is_asked = |peer: &Peer<E>| {
             (self.list_requests_for(first_height)).any(|(_, other)| other.address == peer.address)
         };
+        let is_overdue = self.list_requests_for(first_height).next().is_some();
+        // A bare quorum waits for an impaired producer, so that one serves only while the others do not.
+        let has_other_source = first_height > self.next_height
+            && (self.operations.values())
+                .any(|other| other.is_regional || self.proven_addresses.contains(&other.address));
+        let is_spared = |peer: &Peer<E>| has_other_source && peer.is_impaired_producer();
         let peers = self.idle_peers.iter().enumerate();
-        let Some((index, _)) = (peers.filter(|(_, peer)| !is_asked(peer)))
-            .min_by_key(|(_, peer)| peer.round_trip.div_duration_f64(ROUND_TRIP_STEP) as u64)
+        let Some((index, _)) = (peers.filter(|(_, peer)| !is_asked(peer) && !is_spared(peer)))
+            .min_by_key(|(_, peer)| {
+                let step_count = peer.round_trip.div_duration_f64(ROUND_TRIP_STEP) as u64;
+                (peer.is_impaired_producer(), step_count)
+            })
         else {
             return false;
         };
+        let is_busy = |address: &str| {
+            self.operations
+                .values()
+                .any(|other| other.address == address)
+        };
+        if let Some(region) = &mut self.region
+            && let Some(source) = self.idle_peers.get(index)
+            && let Some(address) =
+                region.choose_address(first_height, &source.address, is_overdue, is_busy)
+        {
+            self.request_regional_range(address, first_height..=last_height);
+            return true;
+        }
         let peer = self.idle_peers.remove(index);
         let request = RangeRequest {
             heights: first_height
@@ -273,12 +307,32 @@ impl<E: Runtime> RangeFetcher<E> {
         };
         let (context, shared) = (self.context.clone(), self.shared.clone());
         let (address, range) = (peer.address.clone(), request.heights.clone());
-        self.add_operation(address, Some(range), async move {
+        self.add_operation(address, Some(range), false, async move {
             let mut peer = peer;
             let fetched = request.fetch_range(&*context, &shared, &mut peer).await?;
             Ok((peer, Some(fetched)))
         });
         true
+    }
+
+    /// Asks the near peer at `address` for `heights`, unless its handshake shows that it is not catching up.
+    fn request_regional_range(&mut self, address: String, heights: RangeInclusive<u64>) {
+        let request = RangeRequest {
+            heights: heights.clone(),
+            is_long_run: false,
+            verifier: self.verifier.clone(),
+        };
+        let (context, shared) = (self.context.clone(), self.shared.clone());
+        self.add_operation(address.clone(), Some(heights), true, async move {
+            let mut peer = Peer::connect(&*context, &shared, &address).await?;
+            let certified_height = shared.verifier.get_certified_height();
+            let fetched =
+                match SyncStatus::from_heights(peer.status.stored_height, certified_height) {
+                    SyncStatus::Current | SyncStatus::Lagging => None,
+                    _ => Some(request.fetch_range(&*context, &shared, &mut peer).await?),
+                };
+            Ok((peer, fetched))
+        });
     }
 
     /// Starts connection attempts up to a total of `connection_count` connections. It starts one in any
@@ -304,7 +358,7 @@ impl<E: Runtime> RangeFetcher<E> {
                 return;
             };
             let (context, shared) = (self.context.clone(), self.shared.clone());
-            self.add_operation(address.clone(), None, async move {
+            self.add_operation(address.clone(), None, false, async move {
                 let peer = Peer::connect_with_timeout(&*context, &shared, &address, MAX_ROUND_TRIP);
                 Ok((peer.await?, None))
             });
@@ -315,6 +369,7 @@ impl<E: Runtime> RangeFetcher<E> {
         &mut self,
         address: String,
         range: Option<RangeInclusive<u64>>,
+        is_regional: bool,
         operation: impl Future<Output = OperationResult<E>> + Send + 'static,
     ) {
         let id = self.next_operation_id;
@@ -324,6 +379,7 @@ impl<E: Runtime> RangeFetcher<E> {
         let operation = Operation {
             address,
             range,
+            is_regional,
             start_tick: self.tick,
             abort_handle,
         };
@@ -342,14 +398,25 @@ impl<E: Runtime> RangeFetcher<E> {
             self.proven_addresses.remove(&operation.address);
             return FetchEvent::Failed;
         };
-        self.idle_peers.push(peer);
+        let region = self.region.as_mut().filter(|_| operation.is_regional);
         let Some(fetched) = fetched else {
+            if let Some(region) = region {
+                region.current_addresses.insert(operation.address);
+            }
+            self.idle_peers.push(peer);
             return FetchEvent::Connected;
         };
+        if let Some(region) = region {
+            region.proven_addresses.insert(operation.address);
+        } else {
+            if !peer.is_impaired_producer() {
+                self.proven_addresses.insert(operation.address);
+            }
+            self.idle_peers.push(peer);
+        }
         let elapsed_ticks = self.tick.saturating_sub(operation.start_tick);
         self.hedge_ticks =
             (elapsed_ticks.saturating_mul(2)).clamp(MIN_HEDGE_TICKS, MAX_HEDGE_TICKS);
-        self.proven_addresses.insert(operation.address);
         self.sources.record_progress();
         self.schedule.insert_range(fetched);
         FetchEvent::Fetched

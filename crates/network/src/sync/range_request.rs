@@ -47,7 +47,8 @@ impl RangeRequest {
             let cost_bytes = (last_height.saturating_sub(first_height) as usize)
                 .saturating_mul(CERTIFICATE_COST_BYTES)
                 .saturating_add(frame.len());
-            run_computation(context, cost_bytes, move || {
+            let response = frame.clone();
+            let range = run_computation(context, cost_bytes, move || {
                 let Message::Blocks(blocks) = Message::from_frame(&frame)? else {
                     return Err(PeerError::Unexpected("Blocks"));
                 };
@@ -57,7 +58,11 @@ impl RangeRequest {
                 verifier.verify_blocks(&blocks)?;
                 Ok(FetchedRange::new(blocks, frame.len()))
             })
-            .await
+            .await?;
+            if !self.is_long_run {
+                (shared.shared_ranges).record_response(first_height, response);
+            }
+            Ok(range)
         };
         (fetching.await).inspect_err(|error| shared.record_failure(&peer.address, error))
     }

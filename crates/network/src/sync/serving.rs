@@ -27,7 +27,7 @@ const PENDING_REQUESTS_PER_THREAD: usize = 16;
 const UNSENT_BYTES_PER_THREAD: usize = 32 << 20;
 /// The rate of the minimum hardware's link. A producer with distant peers sends bulk data evenly at this
 /// rate, since TCP would fill its uplink's queue, which then drops the datagrams of live blocks.
-const PACED_BYTES_PER_SECOND: u64 = 12_500_000;
+pub(super) const PACED_BYTES_PER_SECOND: u64 = 12_500_000;
 
 /// Produces a few responses at a time, at a limited byte rate. Hosts take turns.
 pub(crate) struct ServingQueue {

@@ -6,8 +6,10 @@ use std::collections::VecDeque;
 
 use meterchain_types::MAX_LIFETIME_SLOTS;
 
+use super::fetcher::FETCH_TICK;
 use super::range_request::CERTIFICATE_COST_BYTES;
 use super::schedule::BlockSize;
+use super::serving::PACED_BYTES_PER_SECOND;
 use crate::SyncStatus;
 
 /// The ticks over which the speed of the replay is measured.
@@ -30,6 +32,8 @@ pub(super) struct Backlog {
     pub block_size: BlockSize,
     /// The size of the node's own state, which stands for the snapshot's.
     pub state_bytes: u64,
+    /// Whether the producers send snapshots at [`PACED_BYTES_PER_SECOND`].
+    pub has_distant_peers: bool,
 }
 
 impl Backlog {
@@ -41,11 +45,25 @@ impl Backlog {
             .saturating_mul(BYTES_PER_BILLED_US)
             .max(size.byte_count))
         .saturating_add(CERTIFICATE_COST_BYTES as u64);
-        let id_bytes = (size.byte_count / ENTRY_BYTES_PER_ID_BYTE)
-            .saturating_mul(self.certified_height.min(MAX_LIFETIME_SLOTS));
         SyncStatus::from_lag(block_count) == SyncStatus::FarBehind
-            && block_cost.saturating_mul(block_count) / 2
-                > self.state_bytes.saturating_add(id_bytes)
+            && block_cost.saturating_mul(block_count) / 2 > self.estimate_snapshot_bytes()
+    }
+
+    fn estimate_snapshot_bytes(&self) -> u64 {
+        let id_bytes = (self.block_size.byte_count / ENTRY_BYTES_PER_ID_BYTE)
+            .saturating_mul(self.certified_height.min(MAX_LIFETIME_SLOTS));
+        self.state_bytes.saturating_add(id_bytes)
+    }
+
+    /// Returns the ticks of a replay that is not worth giving up. Between regions that is twice the
+    /// snapshot's transfer, which the replay of the blocks made meanwhile follows.
+    fn count_tolerated_ticks(&self) -> u64 {
+        let bytes_per_tick = PACED_BYTES_PER_SECOND as f64 * FETCH_TICK.as_secs_f64();
+        let transfer_ticks = match self.has_distant_peers {
+            true => self.estimate_snapshot_bytes() as f64 / bytes_per_tick,
+            false => 0.0,
+        };
+        MIN_REMAINING_TICKS.max((2.0 * transfer_ticks) as u64)
     }
 
     fn count_blocks(&self) -> u64 {
@@ -79,7 +97,7 @@ impl ReplayMeter {
         tick_count >= MIN_MEASURED_TICKS
             && backlog.exceeds_snapshot()
             && backlog.count_blocks().saturating_mul(tick_count as u64)
-                > block_count.saturating_mul(MIN_REMAINING_TICKS)
+                > block_count.saturating_mul(backlog.count_tolerated_ticks())
     }
 }
 
@@ -97,6 +115,7 @@ mod tests {
                 billed_us: 600_000,
             },
             state_bytes: 200 << 20,
+            has_distant_peers: false,
         }
     }
 
@@ -122,6 +141,21 @@ mod tests {
                 "{block_count} {blocks_per_tick} {tick_count}"
             );
         }
+    }
+
+    /// A young chain's snapshot has few ids. The first second of a catch-up applies almost nothing.
+    #[test]
+    fn region_replays_a_minute_of_blocks_and_takes_a_snapshot_after_three() {
+        let choices = [130, 360].map(|block_count| {
+            let backlog = Backlog {
+                applied_height: 80,
+                certified_height: 80 + block_count,
+                has_distant_peers: true,
+                ..create_backlog(0)
+            };
+            measure_replay(0, 4).prefers_snapshot(&backlog)
+        });
+        assert_eq!(choices, [false, true]);
     }
 
     #[test]

@@ -6,6 +6,7 @@ use commonware_runtime::Clock;
 
 use crate::chain::TestChain;
 use crate::cluster::{Cluster, get_address, run_simulation};
+use crate::link::LinkConditions;
 use crate::scripted_peer::{BLOCK_FAULTS, Fault, start_scripted_peer};
 
 /// One honest peer, which at first is unreachable, among peers with every fault.
@@ -187,5 +188,79 @@ fn run_that_honest_leaders_cannot_have_made_is_not_read_to_its_end() {
         cluster.add_followers(1).await;
         cluster.run_slots(60).await;
         assert_eq!(cluster.get_last_node().host.get_height(), 0);
+    });
+}
+
+const ABSENT_BLOCK_COUNT: u64 = 120;
+const ABSENT_BLOCK_BYTES: usize = 256 << 10;
+
+/// Starts three distant producers and five followers, and returns once the followers have missed
+/// [`ABSENT_BLOCK_COUNT`] blocks and can reach the producers again.
+async fn reconnect_region(cluster: &mut Cluster) {
+    cluster.link = Some(LinkConditions {
+        round_trip: Duration::from_millis(80),
+        ..LinkConditions::default()
+    });
+    cluster.add_producers(3).await;
+    cluster.link = Some(LinkConditions::default());
+    cluster.add_followers(5).await;
+    cluster.run_slots(60).await;
+    for follower in &cluster.nodes[3..] {
+        cluster.isolated_names.lock().insert(follower.name.clone());
+        follower.host.state.lock().block_replay_time = Duration::from_millis(50);
+    }
+    cluster.run_slots(20).await;
+    cluster.chain.lock().payload_bytes = ABSENT_BLOCK_BYTES;
+    cluster.extend_chain(cluster.get_height() + ABSENT_BLOCK_COUNT);
+    cluster.chain.lock().payload_bytes = 0;
+    cluster.run_slots(20).await;
+    cluster.isolated_names.lock().clear();
+}
+
+/// Returns how many copies of the missed blocks the node with `index` has sent.
+fn count_served_copies(cluster: &Cluster, index: usize) -> f64 {
+    let copy_bytes = ABSENT_BLOCK_COUNT as usize * ABSENT_BLOCK_BYTES;
+    cluster.nodes[index].link.lock().byte_count as f64 / copy_bytes as f64
+}
+
+/// The replay takes 16 slots, and four times as long on the slow follower.
+#[test]
+fn returning_region_fetches_each_block_once_and_waits_for_no_slow_member() {
+    run_simulation(async |mut cluster| {
+        reconnect_region(&mut cluster).await;
+        cluster.nodes[3].host.state.lock().block_replay_time *= 4;
+        let has_fast_followers = |cluster: &Cluster| {
+            (cluster.nodes[4..].iter()).all(|node| node.host.get_height() == cluster.get_height())
+        };
+        cluster.run_until(28, has_fast_followers).await;
+        cluster.run_until(120, Cluster::is_converged).await;
+        let copy_count: f64 = (0..3)
+            .map(|index| count_served_copies(&cluster, index))
+            .sum();
+        assert!(copy_count < 2.0, "{copy_count} copies");
+    });
+}
+
+#[test]
+fn returning_region_catches_up_although_members_freeze_and_die() {
+    run_simulation(async |mut cluster| {
+        reconnect_region(&mut cluster).await;
+        cluster.run_slots(6).await;
+        cluster.nodes[3].link.lock().is_frozen = true;
+        cluster.run_slots(4).await;
+        cluster.kill_node(4);
+        cluster.run_until(24, Cluster::is_converged).await;
+    });
+}
+
+#[test]
+fn producer_that_reports_a_delay_serves_less_than_the_others() {
+    run_simulation(async |mut cluster| {
+        reconnect_region(&mut cluster).await;
+        let local = &cluster.nodes[0].host.local;
+        local.send_modify(|local| local.quorum_delay = Duration::from_millis(40));
+        cluster.run_until(28, Cluster::is_converged).await;
+        let copy_counts = [0, 1, 2].map(|index| count_served_copies(&cluster, index));
+        assert!(copy_counts[0] < 0.15, "{copy_counts:?}");
     });
 }

@@ -17,6 +17,8 @@ pub struct LinkConditions {
     pub round_trip: Duration,
     pub bytes_per_second: Option<u32>,
     pub is_frozen: bool,
+    /// What the proxy has passed so far, in both directions.
+    pub byte_count: usize,
 }
 
 /// Listens on `address`, and returns the address to which it passes each connection.
@@ -68,6 +70,7 @@ async fn copy_bytes(
             while conditions.lock().is_frozen {
                 context.sleep(Duration::from_millis(10)).await;
             }
+            conditions.lock().byte_count += packet.remaining();
             sink.send(packet).await?;
         }
         Ok(())
