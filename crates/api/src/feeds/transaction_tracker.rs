@@ -134,6 +134,10 @@ impl TransactionTracker {
         }
     }
 
+    pub fn count_watched(&self) -> usize {
+        self.watched.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.watched.is_empty()
     }

@@ -461,3 +461,31 @@ fn draining_node_answers_waiting_requests_and_closes_everything() {
         assert!(server.try_open_socket("", &[]).await.is_err());
     });
 }
+
+/// The receipts are ten times what the two kernel buffers hold.
+#[test]
+fn submission_does_not_wait_behind_receipts_that_the_link_has_not_taken() {
+    run_test(async |mut server| {
+        let mut socket = server.open_socket("").await;
+        let batch = Vec::from_iter((0..3_000).map(|_| server.chain.sign_roll("player0")));
+        for transactions in batch.chunks(1_000) {
+            let ids = Vec::from_iter(transactions.iter().map(|transaction| transaction.id()));
+            (socket.send_json(json!({ "type": "watch", "ids": ids }))).await;
+        }
+        socket.get_status().await;
+        let block = server.finalize_block(&batch);
+        assert_eq!(block.block.entries.len(), batch.len());
+        socket.receive_message("result").await;
+        let transaction = server.chain.sign_roll("player1");
+        socket.submit_transaction(&transaction).await;
+        server.wait_until_pending(&transaction).await;
+        for _ in 1..batch.len() {
+            assert_eq!(socket.receive_message("result").await["status"], "final");
+        }
+        server.finalize_block(std::slice::from_ref(&transaction));
+        assert_eq!(
+            socket.receive_message("result").await["id"],
+            json!(transaction.id())
+        );
+    });
+}

@@ -225,17 +225,36 @@ impl Channel {
 
     /// It is cancel safe.
     pub async fn flush_output(&mut self) -> SessionResult {
-        poll_fn(|context| {
-            while self.written_count < self.output.len() {
-                let bytes = &self.output[self.written_count..];
-                match ready!(Pin::new(&mut self.stream).poll_write(context, bytes))? {
-                    0 => return Poll::Ready(Err(SessionEnd::Disconnected)),
-                    count => self.written_count += count,
-                }
+        poll_fn(|context| self.poll_flush(context)).await
+    }
+
+    fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<SessionResult> {
+        while self.written_count < self.output.len() {
+            let bytes = &self.output[self.written_count..];
+            match ready!(Pin::new(&mut self.stream).poll_write(context, bytes))? {
+                0 => return Poll::Ready(Err(SessionEnd::Disconnected)),
+                count => self.written_count += count,
             }
-            ready!(Pin::new(&mut self.stream).poll_flush(context))?;
-            (self.output, self.written_count, self.output_lease) = (Vec::new(), 0, None);
-            Poll::Ready(Ok(()))
+        }
+        ready!(Pin::new(&mut self.stream).poll_flush(context))?;
+        (self.output, self.written_count, self.output_lease) = (Vec::new(), 0, None);
+        Poll::Ready(Ok(()))
+    }
+
+    /// Like [`Self::flush_full_output`], but if it `accepts_input`, it returns a message that arrives first.
+    /// It reads none while the answers to earlier ones have doubled the output.
+    pub async fn flush_or_receive(
+        &mut self,
+        accepts_input: bool,
+    ) -> SessionResult<Option<Message>> {
+        if self.output.len() < MAX_OUTPUT_BYTES {
+            return Ok(None);
+        }
+        poll_fn(|context| match self.poll_flush(context) {
+            Poll::Pending if accepts_input && self.output.len() < 2 * MAX_OUTPUT_BYTES => {
+                self.poll_message(context).map_ok(Some)
+            }
+            outcome => outcome.map_ok(|()| None),
         })
         .await
     }

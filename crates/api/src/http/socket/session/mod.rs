@@ -29,6 +29,8 @@ use crate::http::dispatch::Dispatcher;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(45);
 /// How long a socket beyond the node's limit has to win its admission.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A client that does not read its results is read until it is owed this many.
+const MAX_UNREAD_RESULT_COUNT: usize = 8_192;
 
 struct Session {
     caller: Caller,
@@ -191,7 +193,14 @@ impl Session {
         while let Some(decision) = self.tracker.take_decision() {
             self.sent_height = self.sent_height.max(decision.height);
             (self.channel).queue_message(&ServerMessage::Result(decision.result));
-            self.channel.flush_full_output().await?;
+            // A busy client's next transactions must not miss a block because its receipts fill the link.
+            while let Some(message) = {
+                let has_room = self.tracker.count_watched() < MAX_UNREAD_RESULT_COUNT;
+                let accepts_input = has_room && self.accepts_input();
+                self.channel.flush_or_receive(accepts_input).await?
+            } {
+                self.handle_messages(message)?;
+            }
         }
         let refusals = std::mem::take(&mut *self.tracker.inbox.refusals.lock());
         for (result, _lease) in refusals {
