@@ -303,7 +303,6 @@ impl Worker {
     fn start_checks(&self, threads: &WorkerPool, requests: Vec<Request>) -> Job<CheckedRequests> {
         let (mempool, verifier) = (self.mempool.clone(), self.verifier.clone());
         let wall_clock = self.clocks.wall.clone();
-        mempool.set_time(wall_clock.now_us());
         threads.spawn_job(move || {
             let (start_us, mut signature_us) = (wall_clock.now_us(), 0);
             let checked = mempool.check_batch(&list_transactions(&requests), |transactions| {

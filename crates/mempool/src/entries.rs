@@ -79,13 +79,17 @@ impl MempoolStatus {
 pub(crate) struct Entry {
     pub id: TransactionId,
     pub sender: Name,
+    /// The number of transactions that were admitted before it.
+    pub sequence: u64,
     pub byte_count: usize,
     /// The estimate at admission.
     pub light_cost_ns: u64,
     /// The end of its session, or `u64::MAX` for full keys.
     pub last_valid_slot: u64,
-    /// The first slot whose block could hold it, by this node's clock.
+    /// The slot after that of the last final block at its admission.
     pub first_slot: u64,
+    /// The mean of its action at its admission, if that was known.
+    pub expected_fuel: Option<u32>,
     pub transaction: SignedTransaction,
 }
 

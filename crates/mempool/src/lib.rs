@@ -3,6 +3,7 @@
 //! [`Admission`] is the only way in and a final block is the only way out, so a fork switch cannot
 //! create or release a pending bill. Nothing here affects the validity of a block.
 
+mod action_fuels;
 mod admission;
 mod admission_control;
 mod checks;

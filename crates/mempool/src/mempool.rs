@@ -8,7 +8,7 @@ use ahash::HashSet;
 use meterchain_chain::ChainState;
 use meterchain_leader::cost::{CostLedger, Lane};
 use meterchain_leader::scheduler::Candidate;
-use meterchain_types::{Block, Name, SignedTransaction, TransactionId, get_slot};
+use meterchain_types::{Block, Name, Outcome, SignedTransaction, TransactionId};
 use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 
@@ -78,10 +78,17 @@ impl Mempool {
         let included_entries = self.remove_entries(&ids, true);
         let inclusions = Vec::from_iter(included_entries.iter().map(|(index, entry)| Inclusion {
             sender: entry.sender,
+            sequence: entry.sequence,
             first_slot: entry.first_slot,
             cpu_us: block.entries[*index].receipt.cpu_us,
+            fuel: block.entries[*index].receipt.fuel,
+            is_rejected: block.entries[*index].receipt.outcome() == Outcome::Rejected,
         }));
-        self.pool.write().update_windows(&inclusions);
+        let total_fuel = block.entries.iter().map(|entry| entry.receipt.fuel).sum();
+        let mut pool = self.pool.write();
+        pool.action_fuels.record_entries(&block.entries);
+        pool.update_windows(total_fuel, &inclusions);
+        drop(pool);
         let is_known_change = height_step == 1
             && previous_state.epoch.epoch == state.epoch.epoch
             && previous_state.header.incarnation == state.header.incarnation;
@@ -291,14 +298,6 @@ impl Mempool {
         arrivals
             .map(|(_, entry)| entry.transaction.clone())
             .collect()
-    }
-
-    /// Sets the time at which the next transactions arrive.
-    pub fn set_time(&self, wall_us: u64) {
-        let slot = get_slot(wall_us) + 1;
-        if self.pool.read().control.get_clock_slot() != slot {
-            self.pool.write().control.set_clock_slot(slot);
-        }
     }
 
     /// Sets the round trip to a typical leader, which is no sign of overload.

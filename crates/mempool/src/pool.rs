@@ -5,7 +5,8 @@ use meterchain_leader::cost::{CostLedger, Lane};
 use meterchain_types::{Name, Refusal, SignedTransaction};
 
 use crate::MempoolConfig;
-use crate::admission_control::{AdmissionControl, Inclusion};
+use crate::action_fuels::ActionFuels;
+use crate::admission_control::{AdmissionControl, BlockSummary, Inclusion, Leftover};
 use crate::entries::{Entries, Entry};
 use crate::pending_bills::Allowances;
 
@@ -14,6 +15,7 @@ pub(crate) struct Pool {
     pub final_state: ChainState,
     pub entries: Entries,
     pub control: AdmissionControl,
+    pub action_fuels: ActionFuels,
     pub ledger: CostLedger,
     /// By lane.
     pub included_counts: [u64; Lane::ALL.len()],
@@ -37,14 +39,16 @@ impl Pool {
             config,
             entries: Entries::default(),
             control: AdmissionControl::new(final_state.header.slot),
+            action_fuels: ActionFuels::default(),
             ledger: CostLedger::new(&final_state.epoch),
             final_state,
             included_counts: Default::default(),
         }
     }
 
+    /// Returns the size of the light lane. The others have their own shares of a block.
     pub fn get_pending_count(&self) -> u64 {
-        self.entries.get_totals().pending_count as u64
+        self.entries.get_lane(Lane::Light).len() as u64
     }
 
     /// Checks that blocks would soon take a client's `transaction`, whose id has no entry.
@@ -94,45 +98,49 @@ impl Pool {
         let entry = Entry {
             id: transaction.id(),
             sender: transaction.sender,
+            sequence: self.entries.get_next_sequence(),
             byte_count: transaction.as_bytes().len(),
             light_cost_ns: costs.estimate_cost(transaction, Lane::Light).cost_ns,
             last_valid_slot: limits.last_valid_slot,
             first_slot: self.control.get_first_slot(),
+            expected_fuel: self.action_fuels.get_mean_fuel(transaction),
             transaction: transaction.clone(),
         };
         drop(costs);
         if lane == Lane::Uncharged {
             self.ledger.record_admission(transaction);
         }
-        self.control.record_arrival();
         self.entries.insert(entry, lane, limits.sponsored_us);
-    }
-
-    fn find_oldest_slot(&self) -> Option<u64> {
-        let oldest_entry = self.entries.get_lane(Lane::Light).values().next();
-        oldest_entry.map(|entry| entry.first_slot)
     }
 
     /// Replaces the final state, and returns the previous one.
     pub fn replace_state(&mut self, state: ChainState) -> ChainState {
-        (self.control).advance_slot(
-            state.header.slot,
-            self.get_pending_count(),
-            self.find_oldest_slot(),
-        );
+        self.control.advance_slot(state.header.slot);
         std::mem::replace(&mut self.final_state, state)
     }
 
-    /// Takes the entries that the final block has removed.
-    pub fn update_windows(&mut self, inclusions: &[Inclusion]) {
-        self.control.record_pool(
-            self.get_pending_count(),
-            self.find_oldest_slot(),
-            inclusions.len(),
-        );
-        let entries = self.entries.get_lane(Lane::Light).values();
-        let late_entries = entries.take_while(|entry| self.control.is_late(entry.first_slot));
-        let late_senders = Vec::from_iter(late_entries.map(|entry| entry.sender));
-        self.control.update_windows(inclusions, &late_senders);
+    /// Takes the entries that the final block, whose entries have `total_fuel`, has removed.
+    pub fn update_windows(&mut self, total_fuel: u64, inclusions: &[Inclusion]) {
+        let (mut overdue, mut timely_fuels) = (Vec::new(), Vec::new());
+        let last_sequence = inclusions.iter().map(|entry| entry.sequence).max();
+        let mut transit_count = 0;
+        for entry in self.entries.get_lane(Lane::Light).values() {
+            transit_count += u64::from(Some(entry.sequence) > last_sequence);
+            match self.control.is_overdue(entry.first_slot) {
+                true => overdue.push(Leftover {
+                    sender: entry.sender,
+                    first_slot: entry.first_slot,
+                    expected_fuel: entry.expected_fuel,
+                }),
+                false => timely_fuels.push(entry.expected_fuel),
+            }
+        }
+        self.control.update_windows(&BlockSummary {
+            total_fuel,
+            inclusions,
+            overdue: &overdue,
+            timely_fuels: &timely_fuels,
+            transit_count,
+        });
     }
 }

@@ -1,4 +1,5 @@
-//! The senders that get a third of each batch outside the fair order.
+//! The senders that get a part of each batch outside the fair order: a third, or two thirds for
+//! cheap overdue calls, whose wait the admission can bound only if they run nearly in order.
 //!
 //! The fair order puts every leftover on the busiest senders. Their transactions would wait for ever
 //! under overload, and would otherwise end up in batches of their own, which one thread executes
@@ -17,6 +18,10 @@ use crate::fair_queue::{FairQueue, FlowId};
 const MIN_BUSY_COUNT: usize = 16;
 /// The backlogs get one part for this many in the fair order.
 const FAIR_PART_COUNT: u64 = 2;
+/// With the cheap overdue calls, they get this many parts for one in the fair order.
+const OVERDUE_PART_COUNT: u64 = 2;
+/// The mean of a proven action is at most this.
+const MAX_CHEAP_NS: u64 = MAX_LIGHT_COST_NS / 2;
 /// One sender's part of a batch does not shrink beyond this many threads. The busiest sender bounds
 /// the speed-up before that, so a smaller part would only defer its transactions.
 const MAX_THREAD_COUNT: usize = 8;
@@ -65,8 +70,8 @@ impl Backlogs {
         }
     }
 
-    /// Orders the backlogs for one batch: the overdue ones by age, and then the others by length,
-    /// because the longest takes the most time on its one thread.
+    /// Orders the backlogs for one batch: the overdue ones by age, with their holders in turn, and
+    /// then the others by length, because the longest takes the most time on its one thread.
     pub fn start_turn(
         &self,
         items: &FairQueue<Item>,
@@ -74,20 +79,24 @@ impl Backlogs {
         has_excess_time: bool,
     ) -> BacklogTurn {
         let mut claims = Vec::from_iter(self.0.iter().filter_map(|(&flow, backlog)| {
-            let arrival_index = items.peek_flow(flow)?.arrival_index;
+            let item = items.peek_flow(flow)?;
+            let arrival_index = item.arrival_index;
             let last_index = match backlog.is_busy {
                 true => u64::MAX,
                 false => backlog.overdue_index?,
             };
             let priority = match Some(arrival_index) <= backlog.overdue_index {
-                true => arrival_index,
+                true => item.overdue_rank,
                 false => u64::MAX - items.get_flow_length(flow) as u64,
             };
             (arrival_index <= last_index).then_some(Claim {
                 flow,
                 priority,
                 last_index,
+                cheap_overdue_index: (backlog.overdue_index)
+                    .filter(|_| backlog.mean_ns < MAX_CHEAP_NS),
                 mean_ns: backlog.mean_ns,
+                is_measured: backlog.run_count > 0,
                 taken_ns: 0,
             })
         }));
@@ -95,7 +104,8 @@ impl Backlogs {
         BacklogTurn {
             claims,
             taken_ns: 0,
-            thread_count: thread_count.min(MAX_THREAD_COUNT) as u64,
+            restricted_ns: 0,
+            thread_count: (thread_count.min(MAX_THREAD_COUNT) as u64).max(FAIR_PART_COUNT),
             has_excess_time,
         }
     }
@@ -108,7 +118,11 @@ struct Claim {
     priority: u64,
     /// Items with a higher arrival index stay in the fair order.
     last_index: u64,
+    /// Items up to this arrival index are cheap and overdue.
+    cheap_overdue_index: Option<u64>,
     mean_ns: u64,
+    /// Whether `mean_ns` is from runs in this block.
+    is_measured: bool,
     taken_ns: u64,
 }
 
@@ -117,6 +131,8 @@ pub(super) struct BacklogTurn {
     /// The first is at the end.
     claims: Vec<Claim>,
     taken_ns: u64,
+    /// The part of `taken_ns` that is not cheap and overdue.
+    restricted_ns: u64,
     thread_count: u64,
     /// Whether the block has time left for [`Share::Excess`].
     has_excess_time: bool,
@@ -140,13 +156,21 @@ impl BacklogTurn {
                 continue;
             };
             let cost_ns = item.estimate_ns.max(claim.mean_ns);
-            if claim.taken_ns + cost_ns > fair_ns / self.thread_count {
+            let is_restricted = Some(item.arrival_index) > claim.cheap_overdue_index;
+            // A sender's first item needs no room if it is cheap, or if it tells whether the others are.
+            let is_exempt = claim.taken_ns == 0 && !(is_restricted && claim.is_measured);
+            let required_ns = if is_exempt { 0 } else { cost_ns };
+            let other_ns = fair_ns + self.taken_ns - claim.taken_ns;
+            if claim.taken_ns + required_ns > other_ns / self.thread_count {
                 deferred.extend(self.claims.pop());
-            } else if self.taken_ns + cost_ns > fair_ns / FAIR_PART_COUNT {
+            } else if is_restricted && self.restricted_ns + required_ns > fair_ns / FAIR_PART_COUNT
+                || self.taken_ns + required_ns > fair_ns * OVERDUE_PART_COUNT
+            {
                 break;
             } else {
                 claim.taken_ns += cost_ns;
                 self.taken_ns += cost_ns;
+                self.restricted_ns += cost_ns * u64::from(is_restricted);
                 taken.extend((items.pop_flow(claim.flow)).map(|item| Item { share, ..item }));
             }
         }

@@ -28,6 +28,8 @@ pub(super) struct Item {
     pub flow: FlowId,
     /// The number of candidates that were queued before it.
     pub arrival_index: u64,
+    /// The overdue candidates of its holder up to this one. A holder offers the oldest first.
+    pub overdue_rank: u64,
     /// The part of the block that its run is counted in. It is set when the item leaves its queue.
     pub share: Share,
     /// What its sender's usage in its queue counts for it, until a run replaces that.

@@ -34,7 +34,7 @@ use crate::cost::{
 /// The most candidates in a batch for each executing thread, and in all.
 const MAX_BATCH_COUNT_PER_THREAD: usize = 1_024;
 const MAX_BATCH_COUNT: usize = 4_096;
-/// Senders with a backlog get their part of a batch after each group of this many in the fair order.
+/// Senders with a backlog get their part of a batch after each group of up to this many in the fair order.
 const INTERLEAVING_PERIOD: usize = 32;
 /// A sender's light runs beyond this usage count as [`Share::Excess`].
 const SENDER_SHARE_NS: u64 = 25_000_000;
@@ -314,7 +314,9 @@ impl Selector {
         let (mut items, mut batch_ns, mut fair_ns) = (Vec::new(), 0, 0);
         let (mut backlog_turn, mut is_drained) = (None, false);
         while !is_drained && items.len() < max_count && batch_ns < max_ns {
-            let group_end = max_count.min(items.len() + INTERLEAVING_PERIOD);
+            // A budget can cut the batch after a few items, so its first groups are smaller.
+            let group_size = (items.len() / 4).clamp(1, INTERLEAVING_PERIOD);
+            let group_end = max_count.min(items.len() + group_size);
             while items.len() < group_end && batch_ns < max_ns {
                 let Some(item) = self.queues.items[queue as usize].pop_if(is_in_share) else {
                     is_drained = true;

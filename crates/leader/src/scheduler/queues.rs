@@ -19,8 +19,14 @@ pub(super) struct Queues {
     /// Those of [`Queue::Proven`].
     pub backlogs: Backlogs,
     /// The candidates so far from each producer. Producers take turns among equal candidates.
-    holder_counts: HashMap<Name, u64>,
+    holder_counts: HashMap<Name, HolderCounts>,
     arrival_count: u64,
+}
+
+#[derive(Default)]
+struct HolderCounts {
+    total: u64,
+    overdue: u64,
 }
 
 impl Queues {
@@ -101,18 +107,21 @@ impl Queues {
         let estimate = forecast.estimate_cost(&candidate.transaction, queue.get_lane(), costs.slot);
         let items = &mut self.items[queue as usize];
         let flow = items.open_flow(candidate.transaction.sender, estimate.initial_ns);
-        let rank = self.holder_counts.entry(candidate.holder).or_default();
-        *rank += 1;
+        let counts = self.holder_counts.entry(candidate.holder).or_default();
+        counts.total += 1;
+        counts.overdue += u64::from(candidate.is_overdue);
+        let (rank, overdue_rank) = (counts.total, counts.overdue);
         let item = Item {
             candidate,
             flow,
             arrival_index: self.arrival_count,
+            overdue_rank,
             share: Share::Proven,
             estimate_ns: estimate.cost_ns,
             park_count: 0,
         };
         self.arrival_count += 1;
-        items.push_to_flow(flow, estimate.cost_ns, *rank, item);
+        items.push_to_flow(flow, estimate.cost_ns, rank, item);
         Some(flow)
     }
 

@@ -119,17 +119,45 @@ fn busy_sender_runs_between_the_others_on_several_threads_only() {
 }
 
 #[test]
-fn overdue_calls_get_a_third_beside_any_number_of_new_senders_oldest_first() {
+fn overdue_calls_get_two_thirds_beside_any_number_of_new_senders_oldest_first() {
     let mut leader = Leader::new(1);
-    for player in [1, 0] {
+    for player in [2, 1, 0] {
         leader.push_calls([player; 1_000], CHEAP_COUNT, true);
     }
-    leader.push_calls(2..PLAYER_COUNT, CHEAP_COUNT, false);
+    leader.push_calls(3..PLAYER_COUNT, CHEAP_COUNT, false);
     let senders = &leader.run_all().concat()[..2_400];
-    let [later_count, older_count] = [0, 1].map(|player| count_calls(senders, player));
-    assert!((700..=810).contains(&older_count), "{older_count}");
-    assert!(later_count <= 1, "{later_count}");
+    let [later_count, older_counts @ ..] = [0, 1, 2].map(|player| count_calls(senders, player));
+    assert!(
+        older_counts.iter().all(|count| (700..=810).contains(count)),
+        "{older_counts:?}"
+    );
+    assert!(later_count <= 50, "{later_count}");
     leader.assert_senders_keep_order();
+}
+
+/// A budget that is released gradually cuts each batch after a few calls.
+#[test]
+fn overdue_calls_keep_their_share_when_every_batch_is_cut_short() {
+    let mut leader = Leader::new(1);
+    leader.push_calls((0..1_000).map(|index| index % 10), CHEAP_COUNT, true);
+    leader.push_calls(10..PLAYER_COUNT, CHEAP_COUNT, false);
+    let first_index = leader.builder.get_entries().len();
+    for _ in 0..50 {
+        let batch = leader.scheduler.take_batch(&ROOM).unwrap();
+        let min_bytes = leader.builder.get_usage().remaining_bytes - 4_000;
+        let is_cut = |usage: meterchain_chain::BlockUsage| usage.remaining_bytes < min_bytes;
+        let executed = batch.execute(&mut leader.builder, ROOM.time_until_seal, is_cut, || false);
+        leader.scheduler.settle_batch(executed.unwrap(), 0.0);
+    }
+    let entries = &leader.builder.get_entries()[first_index..];
+    let senders = Vec::from_iter(entries.iter().map(|entry| entry.transaction.sender));
+    let overdue_count: usize = (0..10).map(|player| count_calls(&senders, player)).sum();
+    assert!(senders.len() < 50 * 32, "{}", senders.len());
+    assert!(
+        overdue_count * 2 > senders.len(),
+        "{overdue_count} of {}",
+        senders.len()
+    );
 }
 
 #[test]

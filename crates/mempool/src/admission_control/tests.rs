@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use super::*;
 
 const BLOCK_CAPACITY: usize = 2_000;
+const MEAN_FUEL: u64 = 10;
 const SENDER_COUNT: f64 = 100_000.0;
 /// Senders from this index on send less than once in fifty blocks at twice the capacity.
 const FIRST_LIGHT_INDEX: u32 = 20_000;
@@ -15,7 +16,11 @@ const FIRST_LIGHT_INDEX: u32 = 20_000;
 /// One submitted transaction.
 struct Record {
     sender_index: u32,
+    /// The slot in which it arrived.
     first_slot: u64,
+    /// The first slot by the final blocks.
+    entry_slot: u64,
+    fuel: u64,
     /// The slot of its block, unless it was refused.
     included_slot: Option<u64>,
 }
@@ -34,6 +39,10 @@ struct Model {
     /// Whether blocks take the newest of equal transactions, as when their budget is released gradually.
     prefers_newest: bool,
     block_capacity: usize,
+    /// The entries that a block has from other nodes, besides `block_capacity`.
+    other_count: usize,
+    /// Whether a tenth of the calls have half of the fuel, as in `arcade`. The fair order puts them last.
+    has_mixed_costs: bool,
 }
 
 fn sample_zipf(rng: &mut ChaCha8Rng) -> u32 {
@@ -57,6 +66,8 @@ impl Model {
             slow_count: 0,
             prefers_newest: false,
             block_capacity: BLOCK_CAPACITY,
+            other_count: 0,
+            has_mixed_costs: false,
         }
     }
 
@@ -75,7 +86,6 @@ impl Model {
 
     fn offer_slot(&mut self, load_percent: usize, sample: fn(&mut ChaCha8Rng) -> u32) {
         self.slot += 1;
-        self.control.set_clock_slot(self.slot);
         for _ in 0..BLOCK_CAPACITY * load_percent / 100 {
             let sender_index = sample(&mut self.rng);
             let sender: Name = format!("player{sender_index}").parse().unwrap();
@@ -88,44 +98,54 @@ impl Model {
             {
                 self.control
                     .record_admission(sender, *sender_count, pool_count);
-                self.control.record_arrival();
                 *sender_count += 1;
                 self.pending.push((sender, self.records.len()));
             }
             self.records.push(Record {
                 sender_index,
                 first_slot: self.slot,
+                entry_slot: self.control.get_first_slot(),
+                fuel: match (self.has_mixed_costs, self.records.len() % 10) {
+                    (false, _) => MEAN_FUEL,
+                    (true, 0) => 55,
+                    (true, _) => 5,
+                },
                 included_slot: None,
             });
         }
     }
 
-    /// Like a leader, it gives overdue transactions a third of the block, and shares the rest by sender.
+    /// Like a leader, it gives overdue transactions two thirds of the block, and shares the rest by sender.
     fn finalize_block(&mut self) {
-        let mut ranks = HashMap::<Name, usize>::default();
-        let (mut order, mut slow_count) = (Vec::new(), 0);
+        let mut used_fuels = HashMap::<Name, u64>::default();
+        let (mut order, mut slow_count, mut order_fuel) = (Vec::new(), 0, 0);
+        let mut remaining_fuel = self.block_capacity as u64 * MEAN_FUEL;
         for (sender, index) in &self.pending {
-            let (record, rank) = (&self.records[*index], ranks.entry(*sender).or_default());
-            *rank += 1;
+            let (record, rank) = (
+                &self.records[*index],
+                used_fuels.entry(*sender).or_default(),
+            );
+            *rank += record.fuel;
             let is_first =
-                order.len() < self.block_capacity / 3 && self.control.is_overdue(record.first_slot);
+                order_fuel < remaining_fuel * 2 / 3 && self.control.is_overdue(record.entry_slot);
             let is_slow = self.slow_indexes.contains(&record.sender_index);
             slow_count += usize::from(is_slow);
             if !is_slow || slow_count <= self.slow_count {
                 let is_reversed = self.prefers_newest && !is_first;
                 let position = if is_reversed { !*index } else { *index };
                 order.push((if is_first { 0 } else { *rank }, position, *index));
+                order_fuel += record.fuel;
             }
         }
         order.sort_unstable();
-        for (.., index) in order.into_iter().take(self.block_capacity) {
-            self.records[index].included_slot = Some(self.slot);
+        for (.., index) in order {
+            let record = &mut self.records[index];
+            let Some(fuel) = remaining_fuel.checked_sub(record.fuel) else {
+                break;
+            };
+            (remaining_fuel, record.included_slot) = (fuel, Some(self.slot));
         }
-        (self.control).advance_slot(
-            self.slot,
-            self.pending.len() as u64,
-            self.find_oldest_slot(),
-        );
+        self.control.advance_slot(self.slot);
         let included = (self.pending).extract_if(.., |(_, index)| {
             self.records[*index].included_slot.is_some()
         });
@@ -133,7 +153,8 @@ impl Model {
             *self.sender_counts.get_mut(&sender).unwrap() -= 1;
             let Record {
                 sender_index,
-                first_slot,
+                entry_slot: first_slot,
+                fuel,
                 ..
             } = self.records[index];
             let cpu_us = if self.slow_indexes.contains(&sender_index) {
@@ -143,23 +164,29 @@ impl Model {
             };
             Inclusion {
                 sender,
+                sequence: index as u64,
                 first_slot,
                 cpu_us,
+                fuel,
+                is_rejected: false,
             }
         }));
-        self.control.record_pool(
-            self.pending.len() as u64,
-            self.find_oldest_slot(),
-            inclusions.len(),
-        );
-        let late = (self.pending.iter())
-            .filter(|(_, index)| self.control.is_late(self.records[*index].first_slot));
-        let late_senders = Vec::from_iter(late.map(|(sender, _)| *sender));
-        (self.control).update_windows(&inclusions, &late_senders);
-    }
-
-    fn find_oldest_slot(&self) -> Option<u64> {
-        (self.pending.first()).map(|(_, index)| self.records[*index].first_slot)
+        let leftovers = self.pending.iter().map(|(sender, index)| Leftover {
+            sender: *sender,
+            first_slot: self.records[*index].entry_slot,
+            expected_fuel: Some(self.records[*index].fuel as u32),
+        });
+        let (overdue, timely): (Vec<_>, Vec<_>) =
+            leftovers.partition(|entry| self.control.is_overdue(entry.first_slot));
+        self.control.update_windows(&BlockSummary {
+            total_fuel: inclusions.iter().map(|entry| entry.fuel).sum::<u64>()
+                + self.other_count as u64 * MEAN_FUEL,
+            inclusions: &inclusions,
+            overdue: &overdue,
+            // The model's blocks are final at their seal.
+            transit_count: 0,
+            timely_fuels: &Vec::from_iter(timely.iter().map(|entry| entry.expected_fuel)),
+        });
     }
 
     /// Returns the number of refusals, and the most slots that an admitted transaction has waited,
@@ -174,6 +201,10 @@ impl Model {
                 None => (refused_count + 1, max_wait),
             }
         })
+    }
+
+    fn count_refusals(&self) -> usize {
+        self.summarize_records(0..u64::MAX, 0..u32::MAX).0
     }
 
     fn count_included(&self, slots: Range<u64>) -> usize {
@@ -312,11 +343,11 @@ fn overload_that_also_misses_slots_stays_bounded() {
 fn busy_sender_is_free_again_soon_after_its_backlog_has_drained() {
     let mut model = Model::new();
     model.slow_indexes = 0..1;
-    model.run_slots(6, 30, |_| 0);
+    model.run_slots(9, 15, |_| 0);
     model.slow_indexes = 0..0;
     model.run_slots(12, 80, |_| 0);
-    assert!(model.summarize_records(0..8, 0..1).0 > 0);
-    assert_eq!(model.summarize_records(10..u64::MAX, 0..1), (0, 0));
+    assert!(model.summarize_records(0..11, 0..1).0 > 0);
+    assert_eq!(model.summarize_records(13..u64::MAX, 0..1), (0, 0));
 }
 
 #[test]
@@ -327,7 +358,7 @@ fn backlog_that_no_block_takes_limits_only_its_own_sender() {
     model.run_slots(1, 90, |_| 1);
     model.run_slots(5, 90, sample_zipf);
     assert_eq!(model.summarize_records(0..u64::MAX, 1..u32::MAX), (0, 0));
-    assert_eq!(model.pending.len(), 3 * 5 * BLOCK_CAPACITY);
+    assert_eq!(model.pending.len(), 6 * 5 * BLOCK_CAPACITY);
 }
 
 #[test]
@@ -359,17 +390,90 @@ fn many_senders_of_slow_calls_get_the_smallest_windows() {
 #[test]
 fn retry_delay_is_the_time_that_blocks_need_for_the_excess() {
     let (mut control, sender) = (AdmissionControl::new(0), Name::OPERATOR);
-    let inclusion = Inclusion {
-        sender,
-        first_slot: 1,
-        cpu_us: 50,
-    };
-    control.advance_slot(1, 0, None);
-    control.update_windows(&[inclusion; 100], &[sender]);
+    control
+        .senders
+        .entry(sender)
+        .or_default()
+        .record_block(100, true);
     let delays_ms = [0, 300, 650, 9_000].map(|pending_count| {
         control
             .compute_retry_delay(&sender, pending_count, 0)
             .as_millis()
     });
     assert_eq!(delays_ms, [500, 500, 2_000, 5_000]);
+}
+
+/// The blocks' sizes are in percent of the load, of which the chain can carry 130%.
+#[test]
+fn slow_start_of_a_load_on_an_idle_chain_is_no_overload() {
+    for sizes in [
+        &[5, 20, 40, 70][..],
+        &[0, 0, 0, 50],
+        &[30, 100, 10, 10, 10],
+        &[60; 5],
+    ] {
+        let mut model = Model::new();
+        model.run_slots(20, 0, sample_zipf);
+        for size_percent in sizes {
+            model.block_capacity = BLOCK_CAPACITY * size_percent * 77 / 10_000;
+            model.run_slots(1, 77, sample_zipf);
+        }
+        model.block_capacity = BLOCK_CAPACITY;
+        model.run_slots(30, 77, sample_zipf);
+        assert_eq!(model.count_refusals(), 0, "sizes={sizes:?}");
+    }
+}
+
+/// The node is one of four with 40% of the model's capacity each. It takes over the players of
+/// another, and their calls that were not final, while a region is lost.
+#[test]
+fn load_that_moves_from_another_node_during_a_pause_and_small_blocks_is_no_overload() {
+    for (missed_count, block_count, size_percent) in
+        [(0, 8, 50), (3, 6, 30), (6, 6, 30), (6, 8, 50)]
+    {
+        let mut model = Model::new();
+        let usual_count = BLOCK_CAPACITY * 40 / 100;
+        model.other_count = 3 * usual_count;
+        model.run_slots(20, 40, sample_zipf);
+        (0..missed_count).for_each(|_| model.offer_slot(80, sample_zipf));
+        model.block_capacity = 2 * usual_count * size_percent / 100;
+        model.other_count = model.block_capacity;
+        model.run_slots(block_count, 80, sample_zipf);
+        (model.block_capacity, model.other_count) = (BLOCK_CAPACITY, BLOCK_CAPACITY);
+        model.run_slots(60, 80, sample_zipf);
+        assert_eq!(
+            model.count_refusals(),
+            0,
+            "missed_count={missed_count}, block_count={block_count}"
+        );
+    }
+}
+
+/// A follower's parent can drop what it forwards, until it sends that again or to another.
+#[test]
+fn blocks_that_lack_the_calls_of_one_node_are_no_overload() {
+    let mut model = Model::new();
+    model.other_count = 7 * BLOCK_CAPACITY;
+    model.run_slots(20, 50, sample_zipf);
+    model.block_capacity = 0;
+    model.run_slots(8, 50, sample_zipf);
+    model.block_capacity = BLOCK_CAPACITY;
+    model.run_slots(30, 50, sample_zipf);
+    assert_eq!(model.count_refusals(), 0);
+}
+
+#[test]
+fn backlog_of_the_dearest_calls_counts_with_their_cost() {
+    for sample in [sample_zipf, sample_uniform] {
+        let mut model = Model {
+            has_mixed_costs: true,
+            ..Model::new()
+        };
+        for (slot_count, load_percent) in [(10, 60), (60, 200), (30, 60)] {
+            model.run_slots(slot_count, load_percent, sample);
+        }
+        let (_, max_wait) = model.summarize_records(0..u64::MAX, 0..u32::MAX);
+        assert!(max_wait <= 8, "max_wait={max_wait}");
+        assert_eq!(model.summarize_records(81..u64::MAX, 0..u32::MAX), (0, 0));
+    }
 }

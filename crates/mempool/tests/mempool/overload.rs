@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use meterchain_mempool::{Mempool, MempoolConfig, MempoolStatus, Origin};
-use meterchain_types::{Block, Outcome, SLOT_DURATION_US};
+use meterchain_types::{Block, Outcome};
 
 use crate::fixture::*;
 
@@ -192,26 +192,10 @@ fn varying_the_action_name_does_not_evade_the_throttle() {
 
 #[test]
 fn no_accepted_call_expires_in_a_lasting_overload_and_blocks_stay_full() {
-    check_lasting_overload(None);
-    check_lasting_overload(Some(0));
-}
-
-#[test]
-#[should_panic(expected = "accepted calls have expired")]
-fn known_issue_no_accepted_call_expires_in_an_overload_while_the_clock_is_ahead() {
-    check_lasting_overload(Some(120));
-}
-
-/// A block takes about ten of the calls, and each has a lifetime of 15 s. The node's clock is
-/// `clock_lead_slots` after the final block.
-fn check_lasting_overload(clock_lead_slots: Option<u64>) {
+    // A block takes about ten of the calls, and each has a lifetime of 15 s.
     let mut node = TestNode::with_defaults();
     let (mut accepted_count, mut entry_counts) = (0, Vec::new());
     while entry_counts.len() < 60 || node.mempool.get_status().pending_count > 0 {
-        if let Some(slot_count) = clock_lead_slots {
-            let slot = node.final_state.header.slot + slot_count;
-            node.mempool.set_time(slot * SLOT_DURATION_US);
-        }
         let sign_call = |_| {
             node.sign_modified(0, |body| {
                 body.action = "medium".parse().unwrap();
@@ -238,7 +222,7 @@ fn window_applies_before_the_signature_check_but_not_to_followers_or_other_sende
     let mut node = TestNode::with_defaults();
     let backlog = node.sign_calls([0; 20], "play");
     submit_pending(&node, &backlog);
-    (0..3).for_each(|_| node.advance_slots(1));
+    (0..6).for_each(|_| node.advance_slots(1));
     let call = node.sign_call(0, "play");
     let calls = [
         corrupt_signature(&call),
@@ -266,7 +250,7 @@ fn backlog_of_a_sender_does_not_hold_back_the_removal_of_its_key() {
     let key = AccountKey::session(public_key, get_player_name(1), u64::MAX);
     node.execute_system_action(get_player_name(0), SystemAction::AddKey { key });
     submit_pending(&node, &node.sign_calls([0; 20], "play"));
-    (0..3).for_each(|_| node.advance_slots(1));
+    (0..6).for_each(|_| node.advance_slots(1));
     assert_eq!(
         node.submit_batch(&[node.sign_call(0, "play")]),
         ["pending_limit"]

@@ -13,6 +13,7 @@ mod history;
 mod long_links;
 mod lost_disks;
 mod lost_regions;
+mod overload;
 mod progress;
 mod protocol_upgrade;
 mod regions;

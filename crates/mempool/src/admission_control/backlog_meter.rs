@@ -1,0 +1,118 @@
+//! Measures a pool's backlog in the blocks that the chain needs for it.
+//!
+//! Work is counted in fuel, because the fair order leaves the dearest calls behind.
+
+use std::collections::VecDeque;
+
+use super::{BlockSummary, DRAIN_BLOCK_COUNT};
+
+const HISTORY_BLOCK_COUNT: usize = 16;
+/// A larger block shows the capacity for this many blocks, also before it is usual.
+const RECENT_BLOCK_COUNT: usize = 4;
+/// What remains of a deficit after each block, so that a lasting loss is not excused for ever.
+const DEFICIT_DECAY: f64 = 31.0 / 32.0;
+
+/// What a final block has left.
+#[derive(Debug)]
+pub(super) struct Backlog {
+    /// Its size in blocks, without the part that `deficit_slots` explain.
+    pub excess_blocks: f64,
+    /// The usual blocks that missed slots and small blocks have lost, and larger ones have not made up.
+    pub deficit_slots: f64,
+    /// Whether this block and its parent both took overdue transactions. Otherwise the backlog is
+    /// too young to judge, or it waits for something other than room.
+    pub is_queue: bool,
+    /// The pool's part of the recent blocks.
+    pub share: f64,
+}
+
+/// The fuel of the whole chain or of one pool in the last final blocks.
+#[derive(Default)]
+struct Throughput {
+    /// The latest is first.
+    fuels: VecDeque<f64>,
+    deficit_slots: f64,
+}
+
+impl Throughput {
+    /// Takes the `fuel` of a block that is `slot_count` slots after its parent.
+    fn record_block(&mut self, fuel: f64, slot_count: u64) {
+        let relative_size = match self.get_usual_fuel() {
+            0.0 => 1.0,
+            usual_fuel => fuel / usual_fuel,
+        };
+        self.deficit_slots =
+            (self.deficit_slots * DEFICIT_DECAY + slot_count as f64 - relative_size).max(0.0);
+        self.fuels.push_front(fuel);
+        self.fuels.truncate(HISTORY_BLOCK_COUNT);
+    }
+
+    /// Returns the median, which follows a change only after half of the history.
+    fn get_usual_fuel(&self) -> f64 {
+        let mut fuels = Vec::from_iter(self.fuels.iter().copied());
+        fuels.sort_by(f64::total_cmp);
+        (fuels.into_iter().nth_back(HISTORY_BLOCK_COUNT / 2 - 1)).unwrap_or(0.0)
+    }
+
+    fn iter_recent_fuels(&self) -> impl Iterator<Item = f64> {
+        self.fuels.iter().copied().take(RECENT_BLOCK_COUNT)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct BacklogMeter {
+    chain: Throughput,
+    pool: Throughput,
+    /// That of the pool's transactions in the last block that had any.
+    mean_fuel: f64,
+    was_draining: bool,
+}
+
+impl BacklogMeter {
+    /// Takes `block`, which is `slot_count` slots after its parent, and has taken `drained_count`
+    /// overdue transactions.
+    pub fn measure_backlog(
+        &mut self,
+        block: &BlockSummary,
+        drained_count: usize,
+        slot_count: u64,
+    ) -> Backlog {
+        let included_fuel = block.inclusions.iter().map(|entry| entry.fuel as f64).sum();
+        self.chain.record_block(block.total_fuel as f64, slot_count);
+        self.pool.record_block(included_fuel, slot_count);
+        if !block.inclusions.is_empty() {
+            self.mean_fuel = included_fuel / block.inclusions.len() as f64;
+        }
+        let get_fuel = |fuel: &Option<u32>| fuel.map_or(self.mean_fuel, f64::from);
+        let timely_fuel: f64 = block.timely_fuels.iter().map(get_fuel).sum();
+        let overdue_fuels = (block.overdue.iter()).map(|entry| get_fuel(&entry.expected_fuel));
+        let overdue_fuel: f64 = overdue_fuels.sum();
+        // What blocks do not drain, such as a call that is held back, is no reason to refuse others.
+        let draining_count = DRAIN_BLOCK_COUNT * drained_count;
+        let draining_share = (draining_count as f64 / block.overdue.len().max(1) as f64).min(1.0);
+        let pending_fuel = timely_fuel + overdue_fuel * draining_share;
+
+        // A small block that has left nothing has only lacked traffic.
+        let max_deficit_slots = (timely_fuel + overdue_fuel) / self.pool.get_usual_fuel().max(1.0);
+        for throughput in [&mut self.chain, &mut self.pool] {
+            throughput.deficit_slots = throughput.deficit_slots.min(max_deficit_slots);
+        }
+        let deficit_slots = self.chain.deficit_slots.max(self.pool.deficit_slots);
+        let is_draining = draining_count >= block.inclusions.len().max(1);
+        let share = self.pool.iter_recent_fuels().sum::<f64>()
+            / self.chain.iter_recent_fuels().sum::<f64>().max(1.0);
+        Backlog {
+            share,
+            excess_blocks: pending_fuel / self.estimate_capacity(share).max(1.0) - deficit_slots,
+            deficit_slots,
+            is_queue: std::mem::replace(&mut self.was_draining, is_draining) && is_draining,
+        }
+    }
+
+    /// Returns the pool's fuel that a block is known to have room for. Its `share` of small blocks
+    /// counts as that share of a usual one, since its load may have moved here from another node.
+    fn estimate_capacity(&self, share: f64) -> f64 {
+        let usual_fuel = (share * self.chain.get_usual_fuel()).max(self.pool.get_usual_fuel());
+        self.pool.iter_recent_fuels().fold(usual_fuel, f64::max)
+    }
+}
