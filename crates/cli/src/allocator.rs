@@ -1,5 +1,6 @@
 //! The global allocator, and when it returns free memory to the operating system.
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::time::Duration;
 
 use libmimalloc_sys::{
@@ -7,11 +8,64 @@ use libmimalloc_sys::{
     mi_option_purge_delay, mi_option_set,
 };
 use meterchain_platform::ProcessUsage;
+use mimalloc::MiMalloc;
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: PrefetchingAllocator = PrefetchingAllocator;
+
+/// mimalloc, with a prefetch of the block that the next allocation of the same size gets.
+///
+/// State nodes and transactions are freed long after their allocation and by another thread, so each
+/// step along a free list is otherwise a cache miss.
+struct PrefetchingAllocator;
+
+#[expect(unsafe_code, reason = "the trait is unsafe")]
+// SAFETY: Each method passes its arguments to `MiMalloc` and returns that result.
+unsafe impl GlobalAlloc for PrefetchingAllocator {
+    #[inline(never)]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: The caller's obligations are the same.
+        let block = unsafe { MiMalloc.alloc(layout) };
+        if layout.size() <= MAX_PREFETCHED_BYTES
+            && layout.align() <= NATURAL_ALIGNMENT
+            && !block.is_null()
+        {
+            // SAFETY: Such a block comes from a free list, so mimalloc has written an aligned
+            // link to its start. Any other value there only wastes the hints.
+            let next_block = unsafe { block.cast::<*const u8>().read_volatile() };
+            for offset in (0..layout.size()).step_by(CACHE_LINE_BYTES) {
+                meterchain_platform::prefetch_address(next_block.wrapping_add(offset));
+            }
+        }
+        block
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: As in `alloc`.
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: As in `alloc`.
+        unsafe { MiMalloc.dealloc(block, layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        // SAFETY: As in `alloc`.
+        unsafe { MiMalloc.realloc(block, layout, new_size) }
+    }
+}
+
+/// Above the largest leaf of the state tree.
+const MAX_PREFETCHED_BYTES: usize = 1_280;
+/// For a larger alignment, mimalloc can return an address inside a block.
+const NATURAL_ALIGNMENT: usize = 16;
+const CACHE_LINE_BYTES: usize = 64;
 
 const PURGE_DELAY_MS: std::ffi::c_long = 24 * 60 * 60 * 1000;
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(3);
