@@ -5,6 +5,7 @@ use std::ops::Index;
 use std::sync::OnceLock;
 
 use crossbeam_utils::CachePadded;
+use meterchain_platform::prefetch_value;
 use thread_local::ThreadLocal;
 
 /// The slots that a thread reserves at a time. Creating them also brings them into its cache.
@@ -41,6 +42,11 @@ impl<T> Arena<T> {
         next_index.set(index.saturating_add(1));
         self.get_slot(index).get_or_init(|| item);
         index
+    }
+
+    /// Starts loading the item at `index` into the CPU cache. Indexing would wait for it.
+    pub fn prefetch_item(&self, index: usize) {
+        prefetch_value(self.get_slot(index));
     }
 
     fn get_slot(&self, index: usize) -> &OnceLock<T> {

@@ -547,6 +547,7 @@ impl BlockBuilder {
                     .saturating_add(extra_count.unwrap_or(usize::MAX));
                 let counts = executor.commit_transaction(&entry.receipt)?;
                 self.block.append_entry(&entry, counts, output.code_uses)?;
+                self.block.hasher.update(&entry);
                 self.entries.push(entry);
                 self.is_full = budget.cold_keys == 0;
                 Ok(RunStatus::Included)

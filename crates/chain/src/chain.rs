@@ -11,8 +11,8 @@ use meterchain_crypto::TransactionVerifier;
 use meterchain_platform::{CpuClock, SystemClock, WallClock, WorkerPool};
 use meterchain_state::StateReader;
 use meterchain_types::{
-    Block, BlockEntry, Hash, Incarnation, Lineage, LocalFault, Name, Refusal, SignedTransaction,
-    get_slot, state_key,
+    Block, BlockEntry, Hash, HashedEntries, Incarnation, Lineage, LocalFault, Name, Refusal,
+    SignedTransaction, get_slot, state_key,
 };
 use meterchain_vm::{CodeUse, Engine, MAX_PREFETCH_BYTES, MAX_PREFETCH_COUNT};
 use parking_lot::Mutex;
@@ -51,7 +51,7 @@ pub struct Chain {
 
 /// Entries whose transaction signatures are valid.
 #[derive(Clone, Debug)]
-pub struct VerifiedEntries(Arc<Vec<BlockEntry>>);
+pub struct VerifiedEntries(pub(crate) HashedEntries);
 
 impl Deref for VerifiedEntries {
     type Target = [BlockEntry];
@@ -221,6 +221,15 @@ impl Chain {
     pub fn verify_signatures(
         &self,
         entries: Arc<Vec<BlockEntry>>,
+        is_verified: impl Fn(&SignedTransaction) -> bool,
+    ) -> Result<VerifiedEntries, BlockError> {
+        self.verify_hashed_entries(entries.into(), is_verified)
+    }
+
+    /// Like [`Self::verify_signatures`]. A replay reuses the hashes that `entries` have.
+    pub fn verify_hashed_entries(
+        &self,
+        entries: HashedEntries,
         is_verified: impl Fn(&SignedTransaction) -> bool,
     ) -> Result<VerifiedEntries, BlockError> {
         let unverified: Vec<_> = entries

@@ -24,6 +24,7 @@ use crate::commit_log::WriteCounts;
 use crate::error::find_differing_field;
 use crate::execution::Environment;
 use crate::execution::{check_draw_entry, has_allowance};
+use crate::history::sort_ids;
 use crate::key_holders::backfill_key_index;
 use crate::scheduled::DueCalls;
 use crate::ticket_queue::TicketQueue;
@@ -33,6 +34,9 @@ use crate::{BlockError, Chain, ChainState, InvalidBlock, records};
 /// Workers start a transaction at most this far before its turn. Discarded runs shorten the
 /// distance, which bounds the work that one wrong prediction invalidates.
 pub(crate) const MAX_RUN_AHEAD: usize = 512;
+
+/// Other threads have made the writes, so this many are read into the CPU cache together.
+const PREFETCHED_WRITE_COUNT: usize = 64;
 
 /// The key table has at least this capacity, because a full block can follow an empty one.
 const MIN_EXPECTED_KEY_COUNT: usize = 2_048;
@@ -142,7 +146,11 @@ pub(crate) struct OpenBlock {
     /// See [`ChainState::min_due_slot`]. It also bounds the calls that this block postpones.
     parent_min_due_slot: u64,
     ids: IndexSet<TransactionId, RandomState>,
-    hasher: BodyHasher,
+    /// Each yields a sorted part of the first `sorted_id_count` of `ids`.
+    sort_jobs: Vec<Job<Vec<TransactionId>>>,
+    sorted_id_count: usize,
+    /// The caller of [`Self::append_entry`] updates it.
+    pub hasher: BodyHasher,
     /// The parent's state under this block's rules.
     base_state: State,
     /// Yields the Merkle tree with the writes up to `folded_length` of the log, once there are any.
@@ -246,6 +254,8 @@ impl OpenBlock {
             due_calls,
             parent_min_due_slot,
             ids: IndexSet::with_capacity_and_hasher(expected_entry_count, RandomState::new()),
+            sort_jobs: Vec::new(),
+            sorted_id_count: 0,
             hasher: BodyHasher::new(rules),
             tickets: TicketQueue::new(parent, rules, slot),
             base_state,
@@ -296,7 +306,6 @@ impl OpenBlock {
         self.unhashed_write_count = self.unhashed_write_count.saturating_add(counts.write_count);
         self.written_key_count = self.written_key_count.saturating_add(counts.new_key_count);
         self.ids.insert(entry.transaction.id());
-        self.hasher.update(entry);
         self.code_uses.extend(code_uses);
         (self.code_uses).extend(find_deployment(self.shared.rules, entry));
         self.tickets.append_entry(entry)
@@ -306,7 +315,13 @@ impl OpenBlock {
     /// first waits for the previous call's work.
     pub fn start_root(&mut self) -> Result<(), LocalFault> {
         let fold_writes = self.prepare_fold()?;
-        self.fold_job = Some(self.shared.chain.workers.spawn_job(fold_writes));
+        let workers = &self.shared.chain.workers;
+        self.fold_job = Some(workers.spawn_job(fold_writes));
+        // Sorting a large block's ids at the seal would take longer than hashing its last writes.
+        let ids = Vec::from_iter(self.ids[self.sorted_id_count..].iter().copied());
+        self.sorted_id_count = self.ids.len();
+        self.sort_jobs
+            .push(workers.spawn_job(move || sort_ids(ids)));
         Ok(())
     }
 
@@ -325,9 +340,8 @@ impl OpenBlock {
         };
         let shared = self.shared.clone();
         Ok(move || {
-            let writes = versions
-                .iter()
-                .map(|version| shared.writes.map.get_write(*version));
+            let groups = versions.chunks(PREFETCHED_WRITE_COUNT);
+            let writes = groups.flat_map(|group| shared.writes.map.get_writes(group));
             state.apply_entries(writes, &shared.chain.workers)
         })
     }
@@ -348,14 +362,14 @@ impl OpenBlock {
         (chain.engine).record_block_uses(self.shared.rules, slot, code_uses);
         let key_count = self.shared.writes.map.count_keys();
         (self.shared.chain.latest_key_count).store(key_count, Relaxed);
-        let (ids, mut history) = (
-            std::mem::take(&mut self.ids),
-            self.shared.parent.history.clone(),
-        );
+        let mut history = self.shared.parent.history.clone();
+        let mut id_parts = Vec::from_iter(self.sort_jobs.drain(..).map(Job::wait));
+        let last_ids = &self.ids[self.sorted_id_count..];
         let seed = seed_proof.seed();
         let workers = self.shared.chain.workers.clone();
         let (state, ()) = workers.join(fold_writes, || {
-            history.push_block(slot, seed, ids.into_iter().collect())
+            id_parts.push(sort_ids(last_ids.iter().copied().collect()));
+            history.push_block(slot, seed, id_parts.concat())
         });
         let mut state = state?;
         let SharedBlock {

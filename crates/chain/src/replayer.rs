@@ -117,6 +117,10 @@ impl BlockReplayer {
         let is_parallel = self.block.shared.chain.execution_thread_count > 1;
         let early_root_index = (is_parallel && entry_count >= MIN_EARLY_ROOT_LENGTH)
             .then(|| entry_count.saturating_sub(entry_count / 4));
+        let hashed_count: usize = (chunks.iter())
+            .take_while(|chunk| self.block.hasher.try_reuse_hashes(&chunk.0))
+            .map(|chunk| chunk.len())
+            .sum();
         for (index, entry) in chunks.iter().flat_map(|chunk| chunk.iter()).enumerate() {
             if early_root_index == Some(index) {
                 self.block.start_root()?;
@@ -151,6 +155,9 @@ impl BlockReplayer {
                 .map_err(|error| to_block_error(entry, error))?;
             let counts = executor.commit_transaction(&entry.receipt)?;
             self.block.append_entry(entry, counts, code_uses)?;
+            if index >= hashed_count {
+                self.block.hasher.update(entry);
+            }
         }
         if let Some(meter) = &self.block.shared.chain.replay_meter {
             let mut costs = &costs[..];

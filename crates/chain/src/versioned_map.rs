@@ -225,7 +225,7 @@ impl VersionedMap {
         }
         for hash in &hashes {
             if let id @ KeyId(1..) = KeyId(self.get_root_link(*hash).load(Acquire)) {
-                prefetch_value(self.get_node(id));
+                self.nodes.prefetch_item(id.to_index());
             }
         }
         let (mut new_keys, mut links) = (
@@ -238,7 +238,7 @@ impl VersionedMap {
                 .map(|id| self.get_newest_version(id))
             {
                 Ok(WriteVersion::PARENT) => {}
-                Ok(version) => prefetch_value(self.get_entry(version)),
+                Ok(version) => self.write_log.prefetch_item(to_zero_based(version.0)),
                 Err(link) => {
                     new_keys.push(key.as_ref());
                     links.push(link);
@@ -381,6 +381,20 @@ impl VersionedMap {
         let _ = (self.get_node(write.key_id).version).fetch_update(AcqRel, Acquire, |newest| {
             Some((self.skip_invisible(WriteVersion(newest), Reader::at(Position::END))).0)
         });
+    }
+
+    /// [`Self::get_write`] for each of `versions`, whose cache misses overlap.
+    pub fn get_writes(
+        &self,
+        versions: &[WriteVersion],
+    ) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+        for version in versions {
+            self.write_log.prefetch_item(to_zero_based(version.0));
+        }
+        for version in versions {
+            (self.nodes).prefetch_item(self.get_entry(*version).key_id.to_index());
+        }
+        versions.iter().map(|version| self.get_write(*version))
     }
 
     /// Returns the key and the value of one write.

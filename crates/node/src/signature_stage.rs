@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use meterchain_chain::{BlockError, Chain, VerifiedEntries};
 use meterchain_mempool::Mempool;
-use meterchain_types::{Block, BlockEntry, FinalBlock};
+use meterchain_types::{Block, BlockEntry, FinalBlock, HashedEntries};
 use tokio::sync::{mpsc, watch};
 
 use crate::forwarding::Inbox;
@@ -53,7 +53,7 @@ pub(crate) struct SignatureStage {
     pub mempool: Mempool,
     pub inbox: Inbox,
     pub progress: watch::Receiver<Progress>,
-    pub stream_input: mpsc::Receiver<StreamEvent<Arc<Vec<BlockEntry>>>>,
+    pub stream_input: mpsc::Receiver<StreamEvent<HashedEntries>>,
     pub stream_output: mpsc::Sender<StreamEvent<VerifiedEntries>>,
     pub range_input: mpsc::Receiver<Vec<FinalBlock>>,
     pub range_output: mpsc::Sender<VerifiedRange>,
@@ -82,7 +82,7 @@ impl SignatureStage {
     /// Drops entries with a bad signature: only the sealed block can get a verdict.
     fn verify_event(
         &self,
-        event: StreamEvent<Arc<Vec<BlockEntry>>>,
+        event: StreamEvent<HashedEntries>,
         streams: &mut VerifiedStreams,
     ) -> Option<StreamEvent<VerifiedEntries>> {
         Some(match event {
@@ -97,7 +97,7 @@ impl SignatureStage {
                 }
                 let chain = self.chain.with_half_of_verifier_threads();
                 let verified = self.verify_entries(&chain, entries.clone()).ok()?;
-                streams.add_chunk(round, entries, &self.progress.borrow());
+                streams.add_chunk(round, Arc::clone(&entries), &self.progress.borrow());
                 StreamEvent::Entries {
                     position,
                     offset,
@@ -129,7 +129,7 @@ impl SignatureStage {
                 let is_applied = round <= self.progress.borrow().final_round;
                 let entries = match is_applied || streams.contains_block(&final_block.block) {
                     true => self.chain.verify_signatures(entries, |_| true),
-                    false => self.verify_entries(&self.chain, entries),
+                    false => self.verify_entries(&self.chain, entries.into()),
                 };
                 (final_block, entries)
             })
@@ -139,9 +139,9 @@ impl SignatureStage {
     fn verify_entries(
         &self,
         chain: &Chain,
-        entries: Arc<Vec<BlockEntry>>,
+        entries: HashedEntries,
     ) -> Result<VerifiedEntries, BlockError> {
-        chain.verify_signatures(entries, |transaction| self.mempool.is_verified(transaction))
+        chain.verify_hashed_entries(entries, |transaction| self.mempool.is_verified(transaction))
     }
 }
 

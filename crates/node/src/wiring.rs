@@ -14,7 +14,7 @@ use meterchain_mempool::{Admission, Mempool};
 use meterchain_network::{LocalStatus, Network, NetworkConfig};
 use meterchain_platform::WallClock;
 use meterchain_storage::{HistoryStore, TrustAnchor};
-use meterchain_types::{BlockEntry, FinalBlock, LocalFault};
+use meterchain_types::{FinalBlock, HashedEntries, LocalFault};
 use tokio::sync::{mpsc, watch};
 use tracing::error;
 
@@ -230,7 +230,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
         connections: &Connections,
         mesh_messages: Option<MeshReceiver>,
         parent_messages: mpsc::Receiver<Bytes>,
-    ) -> StreamEvents<Arc<Vec<BlockEntry>>> {
+    ) -> StreamEvents<HashedEntries> {
         let (event_sender, events) = mpsc::channel(CHUNK_QUEUE_LENGTH);
         let receiver = StreamReceiver::new(
             self.chain.id(),
@@ -285,7 +285,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
     pub fn start_signature_stage(
         &mut self,
         inbox: Inbox,
-        stream_input: StreamEvents<Arc<Vec<BlockEntry>>>,
+        stream_input: StreamEvents<HashedEntries>,
         range_input: mpsc::Receiver<Vec<FinalBlock>>,
     ) -> (StreamEvents<VerifiedEntries>, mpsc::Receiver<VerifiedRange>) {
         let (stream_output, events) = mpsc::channel(STREAM_QUEUE_LENGTH);

@@ -1,5 +1,8 @@
 //! The hashes through which a header commits to its block's body.
 
+use std::ops::Deref;
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest, Sha256};
 
@@ -37,15 +40,41 @@ impl BodyCommitments {
     }
 }
 
+/// Consecutive entries of a block, with the result of [`BodyHasher::add_entries`] if that created them.
+#[derive(Clone, Debug)]
+pub struct HashedEntries {
+    entries: Arc<Vec<BlockEntry>>,
+    /// The hasher before and after `entries`.
+    hashers: Option<Arc<[BodyHasher; 2]>>,
+}
+
+impl From<Arc<Vec<BlockEntry>>> for HashedEntries {
+    fn from(entries: Arc<Vec<BlockEntry>>) -> Self {
+        Self {
+            entries,
+            hashers: None,
+        }
+    }
+}
+
+impl Deref for HashedEntries {
+    type Target = Arc<Vec<BlockEntry>>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.entries
+    }
+}
+
 /// Computes [`BodyCommitments`] entry by entry, so that little work remains at the seal.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct BodyHasher {
+    rules_version: u32,
     ids: Sha256,
     transactions: Sha256,
     receipts: ReceiptHasher,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 enum ReceiptHasher {
     Concatenation(Sha256),
     Tree(ReceiptTreeHasher),
@@ -55,6 +84,7 @@ impl BodyHasher {
     /// Returns the hasher of an empty block under `rules`.
     pub fn new(rules: &Rules) -> Self {
         Self {
+            rules_version: rules.version,
             ids: Sha256::new(),
             transactions: Sha256::new(),
             receipts: match rules.has_receipt_tree {
@@ -71,6 +101,30 @@ impl BodyHasher {
         match &mut self.receipts {
             ReceiptHasher::Concatenation(hasher) => hasher.update(entry.receipt.as_bytes()),
             ReceiptHasher::Tree(hasher) => hasher.add_entry(entry),
+        }
+    }
+
+    /// Adds the block's next `entries`, and returns them with the result, which another hasher can reuse.
+    pub fn add_entries(&mut self, entries: Arc<Vec<BlockEntry>>) -> HashedEntries {
+        let before = self.clone();
+        entries.iter().for_each(|entry| self.update(entry));
+        HashedEntries {
+            entries,
+            hashers: Some(Arc::new([before, self.clone()])),
+        }
+    }
+
+    /// Adds `entries` without hashing them, if their hasher had the same rules and the same earlier
+    /// entries. Otherwise it changes nothing and returns false.
+    #[must_use]
+    pub fn try_reuse_hashes(&mut self, entries: &HashedEntries) -> bool {
+        let identify = |hasher: &Self| (hasher.rules_version, hasher.clone().finish());
+        match entries.hashers.as_deref() {
+            Some([before, after]) if identify(before) == identify(self) => {
+                self.clone_from(after);
+                true
+            }
+            _ => false,
         }
     }
 

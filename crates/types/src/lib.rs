@@ -54,7 +54,7 @@ pub use call::{CallId, CallProof, CallReceipt, DeferredCall, OwedCall, OwedCallD
 pub use call_scope::{CallScope, InvalidScope, MAX_SCOPE_ENTRIES, ScopeEntry};
 pub use certificate::{Certificate, FinalBlock};
 pub use change_slots::ChangeSlots;
-pub use commitment::{BodyCommitments, BodyHasher};
+pub use commitment::{BodyCommitments, BodyHasher, HashedEntries};
 pub use cost::ResourceCost;
 pub use draw_keys::{Coefficient, DrawKeys, ThresholdSignature, compute_producers_hash};
 pub use encoded_receipt::EncodedReceipt;

@@ -78,7 +78,7 @@ fn hash_root(entry_count: u32, top: Option<Hash>, totals: Option<EntryTotals>) -
 }
 
 /// Computes the root entry by entry, in logarithmic memory.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub(crate) struct ReceiptTreeHasher {
     entry_count: u32,
     /// The complete subtrees, largest first: one for each set bit of `entry_count`.

@@ -33,7 +33,8 @@ impl IdSet {
 
     /// Adds `ids`, and removes the ids that expire before `slot`.
     pub fn advance(&mut self, slot: u64, mut ids: Vec<TransactionId>) {
-        ids.sort_unstable_by_key(to_sort_key);
+        // A block's ids arrive as a few sorted parts, which the stable sort only merges.
+        ids.sort_by_key(to_sort_key);
         for group in ids.chunk_by(|left, right| left.expiry_slot() == right.expiry_slot()) {
             self.insert_run(group[0].expiry_slot(), group.to_vec());
         }
@@ -91,6 +92,12 @@ impl Run {
                 .binary_search_by_key(&to_sort_key(id), to_sort_key)
                 .is_ok()
     }
+}
+
+/// Returns `ids` in the order of a run.
+pub(crate) fn sort_ids(mut ids: Vec<TransactionId>) -> Vec<TransactionId> {
+    ids.sort_unstable_by_key(to_sort_key);
+    ids
 }
 
 /// Returns integers that sort like `id`, and compare without a call to `memcmp`.

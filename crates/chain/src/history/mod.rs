@@ -6,6 +6,7 @@ mod seeds;
 use meterchain_types::{BlockHeader, Hash, LocalFault, SEED_HISTORY_LENGTH, TransactionId};
 
 use self::id_set::IdSet;
+pub(crate) use self::id_set::sort_ids;
 use self::seeds::SeedHistory;
 
 /// A branch's unexpired transaction ids and its latest seeds. Clones share their contents.

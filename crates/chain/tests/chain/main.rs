@@ -31,6 +31,7 @@ mod protocol_versions;
 mod rejections;
 mod repeated_runs;
 mod resources;
+mod reused_hashes;
 mod revocations;
 mod roles;
 mod rows;

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meterchain_transport::{decompress_bytes, is_compressed};
-use meterchain_types::{Block, BlockEntry, BodyHasher, Hash, Rules, SignedHeader, decode};
+use meterchain_types::{
+    Block, BlockEntry, BodyHasher, Hash, HashedEntries, Rules, SignedHeader, decode,
+};
 
 use super::StreamEvent;
 use super::fragments::Fragments;
@@ -104,7 +106,7 @@ impl Assembly {
     }
 
     /// Returns the next chunk in order, and after the last one the sealed block.
-    pub fn poll_event(&mut self) -> Option<StreamEvent<Arc<Vec<BlockEntry>>>> {
+    pub fn poll_event(&mut self) -> Option<StreamEvent<HashedEntries>> {
         if self.block.is_some() {
             return None;
         }
@@ -135,15 +137,16 @@ impl Assembly {
         let entries: Vec<BlockEntry> = decode(&bytes).ok()?;
         let offset = self.entries.len();
         self.entries.extend_from_slice(&entries);
-        if let Some(hasher) = &mut self.hasher {
-            entries.iter().for_each(|entry| hasher.update(entry));
-        }
+        let entries = match &mut self.hasher {
+            Some(hasher) => hasher.add_entries(Arc::new(entries)),
+            None => Arc::new(entries).into(),
+        };
         self.previous_digest = digest;
         self.next_index += 1;
         Some(StreamEvent::Entries {
             position: self.position,
             offset,
-            entries: Arc::new(entries),
+            entries,
         })
     }
 }

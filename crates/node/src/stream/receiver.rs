@@ -11,7 +11,7 @@ use meterchain_crypto::{verify_certificate, verify_signature};
 use meterchain_network::Network;
 use meterchain_types::timing::SLOT;
 use meterchain_types::{
-    Block, BlockEntry, Certificate, EpochConfig, FinalBlock, Hash, Name, Signature, SignedHeader,
+    Block, Certificate, EpochConfig, FinalBlock, Hash, HashedEntries, Name, Signature, SignedHeader,
 };
 use tokio::sync::{mpsc, watch};
 use tracing::debug;
@@ -59,7 +59,7 @@ pub(crate) struct StreamReceiver {
     mesh: Option<Mesh>,
     network: Network,
     ledger: LedgerMailbox,
-    events: mpsc::Sender<StreamEvent<Arc<Vec<BlockEntry>>>>,
+    events: mpsc::Sender<StreamEvent<HashedEntries>>,
     assemblies: BTreeMap<Round, Assembly>,
     /// The round of the last certificate from the relay parent. The streams after it are assembled
     /// however far replay lags, so that their blocks are relayed and their receipts reported.
@@ -81,7 +81,7 @@ impl StreamReceiver {
         mesh: Option<Mesh>,
         network: Network,
         ledger: LedgerMailbox,
-        events: mpsc::Sender<StreamEvent<Arc<Vec<BlockEntry>>>>,
+        events: mpsc::Sender<StreamEvent<HashedEntries>>,
         feedback: StreamFeedback,
     ) -> Self {
         Self {
