@@ -154,6 +154,11 @@ impl AddressBook {
             .map(|(address, _)| address.clone())
     }
 
+    /// Returns the delay of the route through `address` when it was last measured.
+    pub(crate) fn get_delay(&self, address: &str) -> Option<Duration> {
+        self.entries.get(address)?.delay
+    }
+
     /// Returns a random one of the nearest producers that are measured and not suspended, or else
     /// the result of [`Self::choose_address`].
     pub(crate) fn choose_near_producer(

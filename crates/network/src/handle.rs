@@ -80,9 +80,15 @@ pub async fn start<E: Runtime>(
 }
 
 impl Network {
-    /// Sends a producer's chunk, seal or certificate to its children's `Host::deliver_stream`.
-    pub fn publish_stream(&self, message: Bytes) {
-        self.shared.tree.lock().relay_stream(message);
+    /// Sends a producer's chunk, seal or certificate to its children's `Host::deliver_stream`. A new
+    /// child gets it again, unless that has the block of `height`.
+    pub fn publish_stream(&self, message: Bytes, height: Option<u64>) {
+        self.shared.tree.lock().relay_stream(message, height);
+    }
+
+    /// Records that a follower has the whole stream of a block at `height`, which its next parent need not repeat.
+    pub fn record_streamed_block(&self, height: u64) {
+        self.shared.tree.lock().streamed_height = height;
     }
 
     /// Reports consecutive final blocks that the node has assembled itself. A follower relays them

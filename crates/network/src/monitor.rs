@@ -129,7 +129,7 @@ pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<NetworkState
         let Some(depth) = status.depth.filter(|_| is_due) else {
             continue;
         };
-        let Some(address) = choose_probe_address(&shared, depth, stalled_ticks, is_far) else {
+        let Some(address) = choose_probe_address(&shared, depth, stalled_ticks) else {
             continue;
         };
         // A node that is overloaded or catching up receives blocks late whichever parent it has.
@@ -177,12 +177,7 @@ pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<NetworkState
 
 /// Followers probe followers, so the probes that a node answers do not grow with the network.
 /// Only the first two levels, whose size the fan-outs bound, regularly probe producers.
-fn choose_probe_address(
-    shared: &NetworkState,
-    depth: usize,
-    stalled_ticks: u32,
-    is_far: bool,
-) -> Option<String> {
+fn choose_probe_address(shared: &NetworkState, depth: usize, stalled_ticks: u32) -> Option<String> {
     let parent_address = shared.tree.lock().get_parent_address();
     let is_parent = |address: &str| parent_address.as_deref() == Some(address);
     let is_long_stall = stalled_ticks >= LONG_STALL_TICKS && stalled_ticks.is_power_of_two();
@@ -199,13 +194,17 @@ fn choose_probe_address(
     } else {
         SEED_PROBE_RATIO
     });
-    // A parent that has become slow has neighbours, which earlier probes have found.
-    let prefers_near = is_far && depth == 1 && shared.draw_one_in(2);
+    let route = shared.tree.lock().get_route().filter(|_| depth == 1);
     let mut addresses = shared.addresses.lock();
     let seed = prefers_seed
         .then(|| addresses.choose_seed(is_parent))
         .flatten();
-    seed.or_else(|| prefers_near.then(|| addresses.choose_near_producer(is_parent))?)
+    // A parent that has become slow has neighbours, which earlier probes have found.
+    let nearer = route.and_then(|route| {
+        let address = addresses.choose_near_producer(is_parent)?;
+        is_clearly_longer(route.delay, addresses.get_delay(&address)?, 1).then_some(address)
+    });
+    seed.or(nearer.filter(|_| shared.draw_one_in(2)))
         .or_else(|| addresses.choose_address(role, is_parent))
         .or(parent_address.clone())
 }

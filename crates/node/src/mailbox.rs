@@ -201,7 +201,10 @@ impl Application for LedgerMailbox {
             Event::Finalized(certificate) => {
                 self.views.record_certificate(&certificate);
                 if let Some(network) = &self.relay {
-                    network.publish_stream(encode_message(&BlockMessage::Certificate(certificate)));
+                    network.publish_stream(
+                        encode_message(&BlockMessage::Certificate(certificate)),
+                        None,
+                    );
                 }
             }
             _ => {}

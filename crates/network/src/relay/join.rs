@@ -217,8 +217,13 @@ pub(super) async fn subscribe_to_peer<E: Runtime>(
     if !is_eligible_parent(shared, &peer.status) {
         return false;
     }
+    // A producer repeats the certificates apart from the blocks, and a follower does not.
+    let streamed_height = match peer.status.path.len() {
+        1 => shared.tree.lock().streamed_height,
+        _ => 0,
+    };
     let request = Message::Subscribe {
-        height: shared.get_queued_height(),
+        height: shared.get_queued_height().max(streamed_height),
     };
     let response = peer
         .send_request(

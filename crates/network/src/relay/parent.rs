@@ -173,6 +173,7 @@ async fn receive_messages<E: Runtime>(
 ) -> Result<Peer<E>, PeerError> {
     let max_frame_bytes = shared.config.limits.max_frame_bytes;
     let mut pathless_heartbeat_count: u32 = 0;
+    let mut first_pong_time = None;
     let set_answering = |is_answering| {
         shared.status.send_if_modified(|status| {
             std::mem::replace(&mut status.is_parent_answering, is_answering) != is_answering
@@ -215,8 +216,13 @@ async fn receive_messages<E: Runtime>(
             }
             Some(Message::Pong { time_us, position }) => {
                 set_answering(!position.is_isolated());
+                let first_pong_time =
+                    *first_pong_time.get_or_insert_with(|| clock.get_time_since(0));
                 shared.tree.lock().update_parent(|uplink, old_position| {
-                    uplink.record_round_trip(clock.get_time_since(time_us));
+                    // Earlier pings have waited for the blocks that a parent sends first.
+                    if Duration::from_micros(time_us) >= first_pong_time {
+                        uplink.record_round_trip(clock.get_time_since(time_us));
+                    }
                     *old_position = position;
                 });
             }

@@ -122,20 +122,20 @@ impl RecentSegments {
 /// The end of a producer's stream. A new child gets it first, so it joins in the middle of a block.
 #[derive(Default)]
 pub(super) struct RecentStream {
-    /// Each message with the tick in which it was published.
-    messages: VecDeque<(u64, Bytes)>,
+    /// Each message with the tick in which it was published, and the height of its block unless it is a certificate.
+    messages: VecDeque<(u64, Option<u64>, Bytes)>,
     byte_count: usize,
 }
 
 impl RecentStream {
-    pub(super) fn push_message(&mut self, tick: u64, message: Bytes) {
+    pub(super) fn push_message(&mut self, tick: u64, height: Option<u64>, message: Bytes) {
         self.byte_count = self.byte_count.saturating_add(message.len());
-        self.messages.push_back((tick, message));
+        self.messages.push_back((tick, height, message));
         self.remove_old_messages(tick);
     }
 
     pub(super) fn remove_old_messages(&mut self, tick: u64) {
-        while let Some((_, message)) = self.messages.pop_front_if(|(message_tick, _)| {
+        while let Some((.., message)) = self.messages.pop_front_if(|(message_tick, ..)| {
             self.byte_count > MAX_TOTAL_BYTES
                 || tick.saturating_sub(*message_tick) >= STREAM_TICK_COUNT
         }) {
@@ -143,8 +143,11 @@ impl RecentStream {
         }
     }
 
-    pub(super) fn get_frames(&self) -> impl Iterator<Item = Bytes> {
-        (self.messages.iter()).map(|(_, message)| Message::Stream(message.clone()).to_frame())
+    /// Omits the blocks up to `height`, behind which the live stream would wait.
+    pub(super) fn get_frames_above(&self, height: u64) -> impl Iterator<Item = Bytes> {
+        (self.messages.iter())
+            .filter(move |(_, other, _)| other.is_none_or(|other| other > height))
+            .map(|(.., message)| Message::Stream(message.clone()).to_frame())
     }
 }
 

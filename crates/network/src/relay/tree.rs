@@ -58,6 +58,8 @@ pub(crate) struct Tree {
     status: watch::Sender<NetworkStatus>,
     is_producer: bool,
     quorum_delay: Duration,
+    /// The height of the last block whose whole stream has arrived from a parent.
+    pub(crate) streamed_height: u64,
     is_cut_off: Arc<dyn Fn() -> bool + Send + Sync>,
     accepts_children: bool,
     parent: Option<Parent>,
@@ -92,6 +94,7 @@ impl Tree {
             status,
             is_producer: false,
             quorum_delay: Duration::ZERO,
+            streamed_height: 0,
             is_cut_off: Arc::new(|| false),
             accepts_children: false,
             parent: None,
@@ -230,9 +233,10 @@ impl Tree {
     }
 
     /// Sends a producer's stream message to its children.
-    pub(crate) fn relay_stream(&mut self, message: Bytes) {
+    pub(crate) fn relay_stream(&mut self, message: Bytes, height: Option<u64>) {
         if self.is_producer {
-            self.recent_stream.push_message(self.tick, message.clone());
+            self.recent_stream
+                .push_message(self.tick, height, message.clone());
             self.send_to_children(|| Message::Stream(message).to_frame());
         }
     }
@@ -364,7 +368,7 @@ impl Tree {
             .to_frame(),
         ];
         frames.extend(self.recent.get_frames_above(height));
-        frames.extend(self.recent_stream.get_frames());
+        frames.extend(self.recent_stream.get_frames_above(height));
         queue.try_push(&frames);
         let key = self.allocate_child_key();
         self.children.insert(

@@ -265,10 +265,10 @@ impl Cluster {
                 .chain
                 .lock()
                 .get_range(producer.host.get_height() + 1, u64::MAX);
-            producer
-                .host
-                .get_network()
-                .publish_stream(encode(&blocks).into());
+            producer.host.get_network().publish_stream(
+                encode(&blocks).into(),
+                blocks.last().map(|last| last.block.header.height),
+            );
             producer.host.get_network().publish_final(&blocks);
             producer.host.apply_blocks(blocks);
         }

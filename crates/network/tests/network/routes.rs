@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use commonware_runtime::Clock;
+use meterchain_types::encode;
 
 use crate::chain::create_transaction;
 use crate::cluster::{Cluster, get_address, run_simulation};
@@ -102,6 +104,66 @@ fn frozen_or_killed_parent_costs_less_than_180_ms_and_no_streamed_block() {
             );
         });
     }
+}
+
+/// The links need half a second for the stream that the producers keep.
+#[test]
+fn new_parent_repeats_only_the_stream_that_its_child_lacks_and_does_not_seem_distant_for_it() {
+    const STREAM_BYTES: usize = 1 << 20;
+    for (block_count_ahead, is_repeated) in [(0, false), (1, false), (2, true)] {
+        run_simulation(async |mut cluster| {
+            let parent_index = attach_follower(&mut cluster).await;
+            let height = cluster.get_height();
+            if block_count_ahead > 0 {
+                (cluster.nodes[4].host.get_network()).record_streamed_block(height + 1);
+            }
+            let message = Bytes::from(encode(&cluster.chain.lock().get_range(1, u64::MAX)));
+            for producer in &cluster.nodes[..4] {
+                for _ in 0..STREAM_BYTES.div_ceil(message.len()) {
+                    (producer.host.get_network())
+                        .publish_stream(message.clone(), Some(height + block_count_ahead));
+                }
+                let mut link = producer.link.lock();
+                (link.bytes_per_second, link.byte_count) = (Some(2 * STREAM_BYTES as u32), 0);
+            }
+            cluster.kill_node(parent_index);
+            for _ in 0..100 {
+                cluster.context.sleep(STEP).await;
+                let delay = cluster.nodes[4].get_status().path_delay;
+                assert!(delay < 2 * STEP, "path_delay of {delay:?}");
+            }
+            let new_index = get_parent_index(&cluster, 4).unwrap();
+            let byte_count = cluster.nodes[new_index].link.lock().byte_count;
+            assert_eq!(byte_count > STREAM_BYTES, is_repeated, "{byte_count} bytes");
+        });
+    }
+}
+
+#[test]
+fn followers_leave_a_producer_that_reports_a_delay_for_its_neighbours() {
+    run_simulation(async |mut cluster| {
+        for (count, round_trip_ms) in [(18, 160), (3, 2)] {
+            add_producers_at(&mut cluster, count, round_trip_ms).await;
+        }
+        cluster.run_slots(30).await;
+        cluster.add_followers(1).await;
+        cluster.run_slots(200).await;
+        for _ in 0..6 {
+            let parent_index = get_parent_index(&cluster, 21).unwrap();
+            let set_delay = |cluster: &Cluster, delay| {
+                (cluster.nodes[parent_index].host.local)
+                    .send_modify(|local| local.quorum_delay = delay);
+            };
+            set_delay(&cluster, 7 * STEP);
+            let has_moved = |cluster: &Cluster| {
+                get_parent_index(cluster, 21)
+                    .is_some_and(|index| index >= 18 && index != parent_index)
+            };
+            cluster.run_until(10, has_moved).await;
+            set_delay(&cluster, Duration::ZERO);
+            cluster.run_slots(100).await;
+        }
+    });
 }
 
 #[test]

@@ -211,7 +211,7 @@ impl StreamReceiver {
             return;
         };
         if peer.is_some() {
-            self.network.publish_stream(bytes);
+            (self.network).publish_stream(bytes, Some(assembly.get_position().height));
         }
         let is_replayable = (self.progress.borrow()).is_position_relevant(assembly.get_position());
         let round = assembly.get_position().round();
@@ -228,6 +228,9 @@ impl StreamReceiver {
                         (self.ledger).send(LedgerMessage::StreamCompleted(block.header.clone()));
                     }
                 }
+            }
+            if let StreamEvent::Sealed { block, .. } = &event {
+                self.network.record_streamed_block(block.header.height);
             }
             // Without the events, the ledger replays the sealed block whole, or fetches it.
             if is_replayable {

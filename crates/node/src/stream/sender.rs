@@ -57,6 +57,7 @@ struct OutgoingChunk {
 pub(crate) struct StreamSender {
     chain_id: Hash,
     round: Round,
+    height: u64,
     signer: ChunkSigner,
     mesh: Mesh,
     peers: Vec<Name>,
@@ -79,6 +80,7 @@ impl StreamSender {
         Self {
             chain_id,
             round: position.round(),
+            height: position.height,
             signer: ChunkSigner::new(chain_id, position),
             peers: mesh.list_peers(epoch),
             is_coded: has_coded_streams(epoch),
@@ -118,7 +120,7 @@ impl StreamSender {
             distant_peers.retain(|peer| !regions.is_near(peer));
             (self.mesh.sender).send_in_order(Channel::Blocks, &distant_peers, message.clone());
         }
-        self.network.publish_stream(message);
+        self.network.publish_stream(message, Some(self.height));
     }
 
     pub(super) fn append_chunk(&mut self, entries: EncodedEntries) {
@@ -172,6 +174,6 @@ impl StreamSender {
             emit_event(NodeEvent::StreamStarted { epoch, view });
         }
         (self.feedback).retain_chunk(self.round, index, message.clone());
-        self.network.publish_stream(message);
+        self.network.publish_stream(message, Some(self.height));
     }
 }
