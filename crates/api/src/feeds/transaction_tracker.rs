@@ -134,8 +134,9 @@ impl TransactionTracker {
         }
     }
 
+    /// An id that was watched repeatedly counts once for each search that it still needs.
     pub fn count_watched(&self) -> usize {
-        self.watched.len()
+        self.watched.len().max(self.notices.len())
     }
 
     pub fn is_empty(&self) -> bool {

@@ -489,3 +489,29 @@ fn submission_does_not_wait_behind_receipts_that_the_link_has_not_taken() {
         );
     });
 }
+
+/// A `watch` of a final transaction is answered at once, so the client always has results due.
+#[test]
+fn client_that_replaces_each_result_with_a_request_still_gets_its_feed() {
+    run_test(async |mut server| {
+        let mut socket = server.open_socket("").await;
+        socket
+            .start_subscription(1, json!({ "topic": "none" }))
+            .await;
+        let batch = Vec::from_iter((0..3_000).map(|_| server.chain.sign_roll("player0")));
+        for transactions in batch.chunks(1_000) {
+            let ids = Vec::from_iter(transactions.iter().map(|transaction| transaction.id()));
+            (socket.send_json(json!({ "type": "watch", "ids": ids }))).await;
+        }
+        socket.get_status().await;
+        server.finalize_block(&batch);
+        for _ in 0..4 * batch.len() {
+            let message = socket.receive_any_message().await;
+            if message["type"] == "block" {
+                return;
+            }
+            (socket.send_json(json!({ "type": "watch", "ids": [message["id"]] }))).await;
+        }
+        panic!("expected the block among the results");
+    });
+}

@@ -46,6 +46,9 @@ struct Session {
     required_height: u64,
     /// The highest height that the client has been sent.
     sent_height: u64,
+    /// How many more results are written while input is read. The results of that input must not keep
+    /// the session from its other work.
+    duplex_result_count: usize,
     last_write_time: Instant,
     /// The `protocol_version` and `stale` of the last `status`.
     reported_status: Option<(u32, bool)>,
@@ -92,6 +95,7 @@ impl Session {
             rows: RowSubscriptions::default(),
             required_height: min_height,
             sent_height: 0,
+            duplex_result_count: 0,
             last_write_time: Instant::now(),
             reported_status: None,
         }))
@@ -136,6 +140,7 @@ impl Session {
                 }
                 () = yield_now(), if has_backlog => {}
             }
+            self.duplex_result_count = self.tracker.count_watched();
         }
     }
 
@@ -193,10 +198,12 @@ impl Session {
         while let Some(decision) = self.tracker.take_decision() {
             self.sent_height = self.sent_height.max(decision.height);
             (self.channel).queue_message(&ServerMessage::Result(decision.result));
+            self.duplex_result_count = self.duplex_result_count.saturating_sub(1);
             // A busy client's next transactions must not miss a block because its receipts fill the link.
             while let Some(message) = {
                 let has_room = self.tracker.count_watched() < MAX_UNREAD_RESULT_COUNT;
-                let accepts_input = has_room && self.accepts_input();
+                let accepts_input =
+                    has_room && self.duplex_result_count > 0 && self.accepts_input();
                 self.channel.flush_or_receive(accepts_input).await?
             } {
                 self.handle_messages(message)?;
