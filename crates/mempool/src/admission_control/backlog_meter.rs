@@ -12,6 +12,10 @@ const RECENT_BLOCK_COUNT: usize = 4;
 /// What remains of a deficit after each block, so that a lasting loss is not excused for ever.
 const DEFICIT_DECAY: f64 = 31.0 / 32.0;
 
+/// What the backlog grows beyond this and one block for each slot counts one block later. A block that
+/// becomes final late has an old slot, so only its child shows the pause.
+const MAX_GROWTH_BLOCKS: u64 = 1;
+
 /// What a final block has left.
 #[derive(Debug)]
 pub(super) struct Backlog {
@@ -66,6 +70,7 @@ pub(super) struct BacklogMeter {
     /// That of the pool's transactions in the last block that had any.
     mean_fuel: f64,
     was_draining: bool,
+    pending_fuel: f64,
 }
 
 impl BacklogMeter {
@@ -101,9 +106,12 @@ impl BacklogMeter {
         let is_draining = draining_count >= block.inclusions.len().max(1);
         let share = self.pool.iter_recent_fuels().sum::<f64>()
             / self.chain.iter_recent_fuels().sum::<f64>().max(1.0);
+        let capacity = self.estimate_capacity(share).max(1.0);
+        let previous_fuel = std::mem::replace(&mut self.pending_fuel, pending_fuel);
+        let max_fuel = previous_fuel + (slot_count + MAX_GROWTH_BLOCKS) as f64 * capacity;
         Backlog {
             share,
-            excess_blocks: pending_fuel / self.estimate_capacity(share).max(1.0) - deficit_slots,
+            excess_blocks: pending_fuel.min(max_fuel) / capacity - deficit_slots,
             deficit_slots,
             is_queue: std::mem::replace(&mut self.was_draining, is_draining) && is_draining,
         }

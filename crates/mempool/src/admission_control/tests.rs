@@ -477,3 +477,18 @@ fn backlog_of_the_dearest_calls_counts_with_their_cost() {
         assert_eq!(model.summarize_records(81..u64::MAX, 0..u32::MAX), (0, 0));
     }
 }
+
+/// The second pause lies between a block's seal and its finality.
+#[test]
+fn block_that_becomes_final_late_is_no_overload() {
+    let mut model = Model::new();
+    model.run_slots(20, 50, sample_zipf);
+    (0..4).for_each(|_| model.offer_slot(50, sample_zipf));
+    model.block_capacity = BLOCK_CAPACITY / 4;
+    model.run_slots(2, 50, sample_zipf);
+    model.run_slots(1, 7 * 50, sample_zipf);
+    model.slot += 6;
+    model.block_capacity = BLOCK_CAPACITY;
+    model.run_slots(30, 50, sample_zipf);
+    assert_eq!(model.count_refusals(), 0);
+}
