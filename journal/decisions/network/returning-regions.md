@@ -41,6 +41,16 @@ Scaling a server's rate by its idle time was rejected on paper. Near the capacit
 The choice compared bytes: 640 MB of blocks against a snapshot of 300. But blocks come from many peers, and a snapshot from the one or two that pinned the same height. Between regions the replay must now also be
 expected to take twice as long as the snapshot at the paced 100 Mbit/s. For that chain the threshold is about 100 s of absence.
 
+## On the 21 machines
+
+One run, on slower hosts, in which six producers and two followers returned. None took a snapshot, and seven were current after 28 to 35 s. The eighth had a third of its time withheld.
+The others sent 0.75 Gbit/s more, which includes the live stream to six more producers. The returning nodes used 70 to 90% of their eight cores for 5.3 blocks a second, so only cheaper calls would shorten that.
+
+The first 4.5 s applied only four blocks. A wrong guess was that all nodes fetch their first window from afar, because a near peer gets one request until it has answered one. Trusting it
+from the start, and hedging 2 s later behind it, changed nothing with blocks of 1 MB: 11 s and 1.2 to 1.3 copies either way, in four seeds. That was not kept. The first blocks had up to 13 MB, and came over new connections at 100 Mbit/s.
+
+With ranges of several blocks and sources that are saturated, sharing works less well: 1.6 to 2.5 copies.
+
 ## Cost
 
 A catch-up from distant peers keeps each response until its blocks are stored, which doubles the memory of its window. Each question to a near peer is a handshake.
