@@ -58,6 +58,7 @@ impl Committer {
                 (self.state_store.get_disk_operations())
                     .track_operation(|| self.history.store_candidate(&block))?;
                 self.ledger.send(LedgerMessage::CandidateStored(block.id()));
+                debug!(view = block.header.view, "stored a block");
                 let elapsed = self.feedback.timers.get_uptime() - start_time;
                 (self.feedback.capacity.lock().storage)
                     .record_stored_block(elapsed, || get_encoded_length(&block));

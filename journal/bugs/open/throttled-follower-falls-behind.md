@@ -24,11 +24,16 @@ with the build in the last column, on a machine of its own.
 | Change 1 alone (387551d4) | 13, 2, 2 | 2 of 3 | 0.5.0: 96, 88, 89, and still growing after the load |
 | The same with later fixes (c805720b) | 15, 15, 23 | 0 of 3 | 0.4.0: 12, 5, 6; median within 2 in all |
 | With the earlier deferral (2ea02923) | 10, 1, 5 | 1 of 3 | 0.4.0: 6, 5, 10; median within 2 in all |
+| With [the cheaper calls](../../decisions/node/seal-to-vote.md) (cb9a10a5) | 14, 2, 4 | 1 of 3 | 736d939f: 4, 6, 1; median within 2 in 2 of 3 |
 
 Every run of the changed builds was current 10 s after the load. The whole network uses about 8% more processor time than on 0.4.0.
 
-**What is left to try.** The load needs nearly all of the share, so any excess tips the follower into the throttle's overhead. Half of its time is compiled contract code.
-Five threads only sleep. Slow producers were not measured.
+**The cheaper calls did not help.** Their gains are mostly those of many cores and large blocks. Beside four producers on another machine, one run each, the follower needed 75 µs for each call of the 100 that it has.
+It stayed within one block at 0.3 of a core. At 0.24 it replayed 1.64 blocks a second, so falling behind does not raise its cost. One of seven producers at 0.4 of a core stayed within one block too, at 79 µs.
+So the lag depends on how fast a core is while 24 other nodes replay the same chunks; that is inferred, since the runs with 21 producers were not profiled.
+
+**What is left to try.** Of the 75 µs, contract code has 36, the rest of execution 10, the state root 8, signatures 6, the stream 6 and checkpoints 2. Most of the rest is threads that wake only for the throttle's signals.
+A node that is behind could verify several chunks as one batch, for about 2 µs, and fewer threads could sleep.
 
 **Cost.** A devnet node's API has half of its `worker_threads`, instead of half of the machine's cores.
 

@@ -26,11 +26,26 @@ Three changes move work instead of removing it:
 | Change | Why it is safe |
 |---|---|
 | **A block is stored beside its replay.** Every node now compares a stream with its header as the chunks arrive, which only followers did | The log is keyed by a block's id, so it needs a matching body, and not a valid one: a restart replays each candidate. The vote still waits for both. At most two blocks are stored early between two finalizations, so a stall fills the disk no faster |
-| A leader does not pack while it builds. That is an eighth of its processor time | The first version also stopped the packer of a sole producer, which always builds. One of two producers does not defer either |
+| A leader does not pack while it builds. That is an eighth of its processor time | At most four blocks wait, and no complete pack. The first version [could stop the packer for minutes](../../bugs/fixed/storage/frequent-leader-packed-nothing.md) |
 | Ids are sorted with each early root, and the last writes and the draws are prefetched | No result depends on them |
 
 A replay takes a chunk's hashes only if the stream's hasher had the same commitments and rules before that chunk. So it does not matter whether the two have seen the same chunks, and
-`hashes_of_later_chunks_do_not_hide_a_changed_entry` covers a leader that makes them differ.
+`hashes_of_later_chunks_do_not_hide_a_changed_entry` covers a leader that makes them differ. It was seen to fail without the comparison.
+
+## Together
+
+736d939f and cb9a10a5 ran alternately on a quiet 32-core guest: 4 producers with 7 cores, a million accounts, 80,000 calls a second for 45 s. The second build also has the other changes in between. Every call was executed.
+
+| Build | A producer's µs of CPU for each call | p99, ms |
+|---|---|---|
+| Before | 67.1, 62.7, 67.3 | 652, 625, 1,090 |
+| After | 60.7, 58.9, 59.4 | 1,340, 624, 871 |
+
+So a producer that also serves a quarter of the players needs 11% less, and **these runs show no gain in p99**. The slow runs' cause was not recorded.
+
+In four regions, on quiet hosts, a build with these changes held 80,000 a second for 150 s with a p99 of 872 to 919 ms, in one run. The median block was final 214 ms after its time, against 234 in the first run.
+**The hosts differed and other changes took part, so that gain is not attributed.** Storing early shows little there: among the voters whose vote to finalize followed the notarization by over 3 ms, it came 59 ms after the seal,
+against 64 and 80 ms in two earlier runs. Their share stayed at a third.
 
 ## Not adopted, and wrong guesses
 

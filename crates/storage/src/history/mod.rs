@@ -142,6 +142,8 @@ struct Shared {
     log_corruption: OnceLock<String>,
     /// See [`HistoryStore::set_packing_deferred`].
     is_packing_deferred: AtomicBool,
+    /// See [`HistoryStore::set_packing_paused`].
+    is_packing_paused: AtomicBool,
     log_tags: LogTags,
     /// The local packs from this height on have been checked for an index of tags.
     tagged_height: AtomicU64,
@@ -205,6 +207,7 @@ impl HistoryStore {
                 unrepaired_heights: Mutex::default(),
                 log_corruption: OnceLock::new(),
                 is_packing_deferred: AtomicBool::new(false),
+                is_packing_paused: AtomicBool::new(false),
                 log_tags: LogTags::default(),
                 tagged_height: AtomicU64::new(u64::MAX),
                 archive: archive.map(ArchiveLink::new),

@@ -17,12 +17,20 @@ use super::{HistoryStore, TopicSource};
 const DRAFT_NAME: &str = "next-pack.tmp";
 /// How many more packs' blocks the log may hold while packing is deferred.
 const MAX_DEFERRED_PACK_COUNT: u64 = 2;
+/// How many blocks may wait while packing is paused. That covers a turn, and those since the packer's last poll.
+const MAX_PAUSED_BLOCK_COUNT: u64 = 4;
 
 impl HistoryStore {
     /// Stops packing after the current block until a few packs wait, so that a node that is behind
     /// spends its processor on catching up.
     pub fn set_packing_deferred(&self, is_deferred: bool) {
         (self.0.is_packing_deferred).store(is_deferred, Ordering::Relaxed);
+    }
+
+    /// Lets the newest few blocks wait, so that a leader spends its processor on its block. That never
+    /// delays the completion of a pack, however long the pause lasts.
+    pub fn set_packing_paused(&self, is_paused: bool) {
+        (self.0.is_packing_paused).store(is_paused, Ordering::Relaxed);
     }
 
     /// Returns the latest value of [`Self::set_packing_deferred`].
@@ -88,11 +96,15 @@ impl HistoryStore {
     ) -> Result<Option<PackWriter>> {
         let config = &self.0.config;
         let get_end_height = || {
+            let end_height = self.get_catalog().get_heights().end;
+            let is_paused =
+                self.0.is_packing_paused.load(Ordering::Relaxed) && end_height < heights.end;
             let deferred_block_count = match self.is_packing_deferred() {
                 true => MAX_DEFERRED_PACK_COUNT * config.pack_block_count,
+                false if is_paused => MAX_PAUSED_BLOCK_COUNT,
                 false => 0,
             };
-            (self.get_catalog().get_heights().end)
+            end_height
                 .saturating_sub(deferred_block_count)
                 .min(source.map_or(u64::MAX, |source| source.get_height().saturating_add(1)))
                 .min(heights.end)

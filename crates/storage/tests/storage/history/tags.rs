@@ -368,6 +368,30 @@ fn packing_stops_after_the_block_during_which_it_is_deferred() {
     assert_eq!(store.pack_blocks_with_tags(ALL_TOPICS), Ok(true));
 }
 
+#[test]
+fn endless_pause_delays_only_the_newest_blocks_of_an_incomplete_pack() {
+    struct RecordingTopics(Mutex<BTreeSet<u64>>);
+    impl TopicSource for RecordingTopics {
+        fn get_height(&self) -> u64 {
+            u64::MAX
+        }
+
+        fn list_topics(&self, slot: u64, event: &Event) -> Result<Vec<String>, LocalFault> {
+            self.0.lock().insert(slot);
+            ALL_TOPICS.list_topics(slot, event)
+        }
+    }
+    let mut config = create_config();
+    config.pack_block_count = 8;
+    let (chain, source) = (create_tagged_chain(8), RecordingTopics(Mutex::default()));
+    let (_, store) = create_store(&chain[..6], &config);
+    store.set_packing_paused(true);
+    assert_eq!(store.pack_blocks_with_tags(&source), Ok(false));
+    assert_eq!(*source.0.lock(), [get_block_slot(1)].into());
+    store.append_final(&chain[6..8]).unwrap();
+    assert_eq!(store.pack_blocks_with_tags(&source), Ok(true));
+}
+
 /// Returns a chain in which every third entry of the blocks 1 and 5 lists 30,000 topics.
 fn create_chain_with_long_topic_lists() -> Vec<FinalBlock> {
     let mut chain = Vec::new();
