@@ -20,7 +20,8 @@ The fair order made those the busiest senders' calls of the whole slot, which th
 The measure is absolute, in milliseconds of a slot, so it follows the load: a processor of half the speed leads at 4,000 a second and declines at 40,000. At 40,000 a second, healthy producers had 98 to 141 ms,
 those with 65% of their time 285 to 307, and the one with 40% 324. One pause or one heavy block counts as at most a slot, which stays below the threshold of 100 ms.
 
-- **Substitutes.** A producer that declines three turns gets one, and its skip then costs nothing. There are at most `f`, so busy producers could keep a lost region from getting any. They therefore give theirs up to absent producers.
+- **Substitutes.** A producer that declines three turns gets one, and its skip then costs nothing. There are at most `f`, so busy producers can leave a lost region with too few. My first version made them give theirs up to absent producers (3111dc4d).
+  Other busy producers then took the free ones first, which added one or two skips to each rotation of a real outage. Two simulated outages of 21 producers had the same p99 with and without the rule, 0.87 and 1.03 s, so I removed it.
 - **Followers.** My first version added a fixed 40 ms to a busy parent's route. Followers then moved to a parent that was just below the threshold, and one stayed for 30 s below a host that was 400 ms over it,
   because its earlier moves had doubled its margin. The delay is now half of the excess, and a follower with a slow route probes that parent's neighbours every second time.
 - **The price of a skip.** The next leader starts a round of votes later. That is harmless at 40,000 a second. At 80,000 it made the next two blocks 140 and 310 ms late.

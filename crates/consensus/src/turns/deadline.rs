@@ -44,6 +44,8 @@ struct ViewRecord {
     has_block: bool,
     /// Whether the leader has announced its block, which it does before it executes anything.
     has_build: bool,
+    /// [`TurnMonitor::is_returning`] at that announcement.
+    was_returning: Option<bool>,
     /// Whether the leader has begun to send a beacon at each tick.
     has_beacon: bool,
     /// Whether this producer makes no block for the view, or has refused the leader's.
@@ -371,27 +373,30 @@ impl TurnMonitor {
     fn predict_skip_reason(&self, view: u64) -> Option<SkipReason> {
         let is_declined = self.is_refused(view);
         let is_reachable = |index| !self.liveness.is_silent(index);
-        // Of several adjacent leaders, one returns in each rotation.
-        let is_returning = || self.can_return(view) && !self.can_return(view.saturating_sub(1));
         (self.reputation)
             .find_skip_reason(self.get_leader(view), view, is_reachable)
-            .or_else(|| is_returning().then_some(SkipReason::Returning))
+            .or_else(|| self.is_returning(view).then_some(SkipReason::Returning))
             .filter(|_| !self.is_rotation_lost())
             .or(is_declined.then_some(SkipReason::Declined))
     }
 
-    /// Returns whether a substitute leads `view`, whose regular leader is fit for its next turn. A busy
-    /// one only gives its substitute up to an absent producer, since a run of skips costs more than one.
+    /// Returns whether the substitute that leads `view` is skipped. Of several adjacent leaders, one returns
+    /// in each rotation. The answer stands once the draft has begun, whose runs can change the busy times.
+    fn is_returning(&self, view: u64) -> bool {
+        (self
+            .views
+            .get(&view)
+            .and_then(|record| record.was_returning))
+        .unwrap_or_else(|| self.can_return(view) && !self.can_return(view.saturating_sub(1)))
+    }
+
+    /// Returns whether a substitute leads `view`, whose regular leader is fit for its next turn.
     fn can_return(&self, view: u64) -> bool {
-        let mut unreplaced_leaders = self.schedule.list_unreplaced_leaders();
-        let is_substitute_needed =
-            unreplaced_leaders.any(|leader| self.is_absent(self.get_index(Some(leader))));
         self.find_replaced_leader(view).is_some_and(|index| {
             !self.is_absent(index)
                 && (self.reputation).has_recovered(index, view + self.producer_count as u64)
-                && (is_substitute_needed
-                    || !(self.list_busy_producers().iter().take(self.fault_bound))
-                        .any(|other| *other == index))
+                && !(self.list_busy_producers().iter().take(self.fault_bound))
+                    .any(|other| *other == index)
         })
     }
 
@@ -518,7 +523,10 @@ impl TurnMonitor {
     pub fn record_build(&mut self, producer: Option<Name>, view: u64) {
         let leader = self.schedule.get_epoch().list_voters()[self.get_leader(view)].name;
         if producer.is_none_or(|producer| producer == leader) {
-            self.update_record(view, |record| record.has_build = true);
+            let is_returning = self.is_returning(view);
+            self.update_record(view, |record| {
+                (record.has_build, record.was_returning) = (true, Some(is_returning));
+            });
         }
     }
 

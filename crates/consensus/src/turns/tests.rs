@@ -441,18 +441,23 @@ fn voters_skip_no_leader_for_its_busy_time_and_relay_through_others() {
 }
 
 #[test]
-fn busy_producer_keeps_its_substitute_until_it_recovers_or_an_absent_producer_lacks_one() {
-    for (busy_indexes, silent_indexes, expected) in [
-        (vec![1], vec![], None),
-        (vec![], vec![], Some(SkipReason::Returning)),
-        (vec![1], vec![5], Some(SkipReason::Returning)),
+fn busy_producer_keeps_its_substitute_unless_it_recovers_before_that_one_begins_its_draft() {
+    for (has_recovered, has_build, is_skipped) in [
+        (false, false, false),
+        (true, false, true),
+        (true, true, false),
     ] {
         let mut fixture = Fixture::new();
-        let turns = [(1, MissedTurn::Substitute(11)), (5, MissedTurn::Penalty(3))];
-        (fixture.monitor).set_schedule(LeaderSchedule::new(fixture.epoch.clone(), turns.into()));
-        fixture.set_busy_times(&busy_indexes);
-        fixture.silent_indexes = silent_indexes;
+        fixture.set_substitutes(1..2);
+        fixture.set_busy_times(&[1]);
+        if has_build {
+            fixture.monitor.record_build(None, fixture.view + 1);
+        }
+        if has_recovered {
+            fixture.set_busy_times(&[]);
+        }
         fixture.finalize_view(&[]);
+        let expected = is_skipped.then_some(SkipReason::Returning);
         assert_eq!(fixture.monitor.find_expiry(), expected);
     }
 }

@@ -67,13 +67,6 @@ impl LeaderSchedule {
         self.epoch.producers.get(usize::from(position))
     }
 
-    /// Returns the regular leaders that would be replaced if there were fewer substitutes.
-    pub fn list_unreplaced_leaders(&self) -> impl Iterator<Item = &Producer> {
-        (self.missed_turns.iter())
-            .filter(|(_, turn)| **turn == MissedTurn::Penalty(MAX_PENALTY))
-            .filter_map(|(position, _)| self.epoch.producers.get(usize::from(*position)))
-    }
-
     /// Returns the schedule after a block of `view` whose parent is of `parent_view`.
     ///
     /// A regular leader is replaced at a penalty of 3, so a run of dead ones is skipped only once.
