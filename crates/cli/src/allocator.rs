@@ -7,7 +7,7 @@ use libmimalloc_sys::{
     mi_collect, mi_option_arena_purge_immediate_size, mi_option_arena_reserve,
     mi_option_purge_delay, mi_option_set,
 };
-use meterchain_platform::{ProcessUsage, get_standby_bytes};
+use meterchain_platform::ProcessUsage;
 use mimalloc::MiMalloc;
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
@@ -99,15 +99,17 @@ static LIMIT_ARENA_SIZE: extern "C" fn() = limit_arena_size;
 )]
 #[expect(unsafe_code, reason = "the mimalloc crate does not wrap the call")]
 extern "C" fn limit_arena_size() {
-    if has_memory_limit() {
+    if [Resource::Data, Resource::As]
+        .into_iter()
+        .any(|resource| getrlimit(resource).current.is_some())
+    {
         // SAFETY: The option exists, and no other thread is running yet.
         unsafe { mi_option_set(mi_option_arena_reserve, SMALL_ARENA_KIB) };
     }
 }
 
 /// Keeps freed memory for reuse while the process is busy, and releases it when it is idle. While it
-/// uses more than two cores, some unused memory is kept resident too. While it uses fewer,
-/// [`get_standby_bytes`] are.
+/// uses more than two cores, some unused memory is kept resident too.
 ///
 /// By default mimalloc releases it every few seconds, and faulting it in again stalls a loaded
 /// node for hundreds of milliseconds (`journal/measurements/latency-and-capacity.md`).
@@ -116,31 +118,17 @@ pub fn release_memory_only_when_idle() {
     delay_purges();
     std::thread::spawn(|| {
         loop {
-            let (start, mut was_busy) = (get_process_cpu_time(), false);
+            let start = get_process_cpu_time();
             for _ in 0..IDLE_CHECK_INTERVAL.div_duration_f64(RESERVE_INTERVAL) as u32 {
                 let step_start = get_process_cpu_time();
                 std::thread::sleep(RESERVE_INTERVAL);
                 if get_process_cpu_time().saturating_sub(step_start) > 2 * RESERVE_INTERVAL {
                     let resident_bytes = ProcessUsage::measure().resident_bytes;
                     let chunk_count = resident_bytes / BYTES_PER_RESERVE_CHUNK;
-                    // The first blocks are already resident, so other threads can use them again at once.
-                    fault_in_reserve(chunk_count.min(MAX_RESERVE_CHUNKS)).for_each(drop);
-                    was_busy = true;
+                    fault_in_reserve(chunk_count.min(MAX_RESERVE_CHUNKS));
                 }
             }
-            if was_busy {
-                continue;
-            }
-            let is_idle = get_process_cpu_time().saturating_sub(start) < IDLE_CPU_TIME;
-            // Under a limit, other threads' allocations could fail while this one holds the blocks.
-            let standby_bytes = if has_memory_limit() {
-                0
-            } else {
-                get_standby_bytes()
-            };
-            let chunk_count = standby_bytes / CHUNK_BLOCK_BYTES as u64;
-            let _reserve = Vec::from_iter(fault_in_reserve(chunk_count));
-            if is_idle {
+            if get_process_cpu_time().saturating_sub(start) < IDLE_CPU_TIME {
                 // SAFETY: Any thread may call it at any time; it touches no live allocation.
                 unsafe { mi_collect(true) };
             }
@@ -159,8 +147,7 @@ fn delay_purges() {
 
 /// Writes to the chunks that the heap will grow into, so that their page faults fall on this thread. On
 /// a virtual machine one fault of a huge page takes milliseconds, for which dependent transactions wait.
-/// Each block that is dropped becomes available to other threads, and stays resident.
-fn fault_in_reserve(chunk_count: u64) -> impl Iterator<Item = Vec<u8>> {
+fn fault_in_reserve(chunk_count: u64) {
     let blocks = Vec::from_iter((0..chunk_count).map_while(|_| {
         let mut block = Vec::<u8>::new();
         block
@@ -168,18 +155,12 @@ fn fault_in_reserve(chunk_count: u64) -> impl Iterator<Item = Vec<u8>> {
             .ok()
             .map(|()| block)
     }));
-    blocks.into_iter().map(|mut block| {
+    // The first blocks are already resident, so other threads can use them again at once.
+    for mut block in blocks {
         for byte in block.spare_capacity_mut().iter_mut().step_by(PAGE_BYTES) {
             std::hint::black_box(byte.write(0));
         }
-        block
-    })
-}
-
-fn has_memory_limit() -> bool {
-    [Resource::Data, Resource::As]
-        .into_iter()
-        .any(|resource| getrlimit(resource).current.is_some())
+    }
 }
 
 fn get_process_cpu_time() -> Duration {
@@ -205,7 +186,7 @@ mod tests {
         // Other tests of this process can take a chunk in between.
         let fault_counts = [(); 8].map(|()| {
             let start_count = count_page_faults();
-            fault_in_reserve(MAX_RESERVE_CHUNKS).for_each(drop);
+            fault_in_reserve(MAX_RESERVE_CHUNKS);
             count_page_faults() - start_count
         });
         // Faulting in one chunk takes at least 16 faults, of huge pages.

@@ -22,10 +22,7 @@ pub use clock::{Clocks, CpuClock, SystemClock, WallClock};
 pub use file::File;
 pub use observer::{NodeEvent, ObserverGuard, SignedVote, emit_event, observe_events};
 pub use peer_filter::{AllowAllPeers, PeerFilter};
-pub use process::{
-    ProcessUsage, get_standby_bytes, has_large_address_space, make_process_expendable,
-    size_standby_memory,
-};
+pub use process::{ProcessUsage, has_large_address_space, make_process_expendable};
 pub use speed_probe::OperationTimes;
 pub use thread_priority::lower_thread_priority;
 pub use work_clock::{DiskPolicy, measure_wait, replace_disk_policy, wait_for_disk};

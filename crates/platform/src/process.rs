@@ -1,6 +1,5 @@
 //! The resources of this process.
 
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
@@ -28,25 +27,6 @@ impl ProcessUsage {
             resident_bytes: resident_kib.unwrap_or(0) << 10,
         }
     }
-}
-
-static STANDBY_BYTES: AtomicU64 = AtomicU64::new(0);
-
-/// Sets the free memory that stays resident for the first seconds of a load, in which the heap of a node
-/// with `thread_count` workers grows fastest. A chain with few `state_bytes` expects no such load.
-pub fn size_standby_memory(state_bytes: u64, thread_count: usize) {
-    const BYTES_PER_THREAD: u64 = 96 << 20;
-    // Two cores are the size for loads that need no reserve.
-    let thread_bytes = BYTES_PER_THREAD * (thread_count.clamp(2, 8) as u64 - 2);
-    STANDBY_BYTES.store(
-        thread_bytes.min(state_bytes.saturating_mul(2)),
-        Ordering::Relaxed,
-    );
-}
-
-/// Returns the result of [`size_standby_memory`], or 0.
-pub fn get_standby_bytes() -> u64 {
-    STANDBY_BYTES.load(Ordering::Relaxed)
 }
 
 /// Makes this process yield the processor to its parent, and be killed first if memory runs out.

@@ -168,8 +168,6 @@ async fn serve_node(
         &repair_packs,
     )?;
     summary.store(&config);
-    let state_bytes = node.final_state().state.get_summary().byte_count;
-    meterchain_platform::size_standby_memory(state_bytes as u64, thread_count);
     if let Some(recovery) = history.get_lineage().get_latest()
         && let Err(error) = directory.record_incarnation(&config, recovery.incarnation)
         && (config.producer.is_some()
