@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use meterchain_storage::{HistoryConfig, HistoryStore};
+use meterchain_archive::Archive;
+use meterchain_storage::{FileSystem, HistoryConfig, HistoryStore};
 use meterchain_testkit::{TestChain, derive_full_key, parse_name};
 use meterchain_types::{
     CallId, ErrorCode, GenesisAccount, GenesisContract, SystemAction, Transaction,
@@ -54,16 +55,32 @@ fn create_chain() -> TestChain {
 
 #[test]
 fn call_of_a_digest_stays_payable_after_its_block_is_pruned() {
+    pay_digest_without_its_block(false);
+}
+
+#[test]
+fn call_of_a_digest_stays_payable_after_the_archive_has_lost_its_block() {
+    pay_digest_without_its_block(true);
+}
+
+fn pay_digest_without_its_block(has_archive: bool) {
     let config = HistoryConfig {
         segment_bytes: 1_000,
+        pack_block_count: if has_archive { 4 } else { 128 },
         retention_bytes: Some(0),
         ..HistoryConfig::default()
     };
-    let open_history = |disk: Arc<FaultyDisk>| HistoryStore::open(disk, config).unwrap();
+    let (objects, chain) = (Arc::new(FaultyDisk::default()), create_chain());
+    let archive = has_archive.then(|| Archive::new(objects.clone(), chain.chain.id(), true));
+    let open_history = |disk: Arc<FaultyDisk>| {
+        HistoryStore::open_with_archive(disk, config, archive)
+            .unwrap()
+            .with_archive()
+    };
     run_with_history(
         create_config(),
         Default::default(),
-        create_chain(),
+        chain,
         open_history,
         async |mut server| {
             let sign_action = |chain: &TestChain, action| {
@@ -101,9 +118,16 @@ fn call_of_a_digest_stays_payable_after_its_block_is_pruned() {
                 server.chain.next_slot += 1_000;
                 let head = &server.chain.head;
                 server.history.keep_owed_calls(&head.state).unwrap();
-                server.history.maintain(head.header.height).unwrap();
+                let history = server.history.without_archive();
+                while history.pack_blocks().unwrap() {}
+                history.maintain(head.header.height).unwrap();
+                while history.archive_pack().unwrap() {}
             }
-            assert!(server.history.find_transaction(&play_id).unwrap().is_none());
+            for key in objects.list_files().unwrap() {
+                objects.remove_file(&key).unwrap();
+            }
+            let lookup = server.history.find_transaction(&play_id);
+            assert_eq!(lookup.ok(), (!has_archive).then_some(None));
 
             let cursor = CallId::new(play_id, 0);
             let page = server

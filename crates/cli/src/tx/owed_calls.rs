@@ -85,7 +85,12 @@ impl RetryOptions {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let network = self.submit.network.connect().await?;
         // The simulation reports a call that is not owed.
-        let info = network.client.get_call(self.id).await.ok();
+        let info = match network.client.get_call(self.id).await {
+            Err(error) if matches!(error.code(), Some("unknown_call" | "history_unavailable")) => {
+                None
+            }
+            info => Some(info?),
+        };
         let proof = hex::decode(info.and_then(|info| info.proof).unwrap_or_default())?;
         let call = Call::system(self.sender, &SystemAction::RetryCall { id: self.id, proof });
         (self.submit)

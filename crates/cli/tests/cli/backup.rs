@@ -114,6 +114,38 @@ fn incremental_backup_after_a_recovery_has_the_blocks_that_replace_the_saved_one
 }
 
 #[test]
+#[should_panic(expected = "known issue: the backups have a gap")]
+fn known_issue_incremental_backup_after_two_recoveries_from_snapshots_leaves_no_gap() {
+    let devnet = TestDevnet::start("--producers 1 --followers 0 --accounts 1");
+    let recover_from = |file: &str| {
+        let config = "--config net/nodes/p0/config.toml";
+        devnet.wipe_node("p0");
+        let height = devnet.run_json(&format!("snapshot import {config} {file}"))["height"].take();
+        devnet.run_json(&format!("chain resume {config} --height {height}"));
+        devnet.run_verb("up --detach");
+        height.as_u64().unwrap()
+    };
+    devnet.wait_for_height("p0", 2);
+    devnet.run_json("snapshot export --devnet net --output first.snapshot");
+    devnet.wait_for_height("p0", devnet.get_height("p0") + 24);
+    let saved = devnet.run_json("blocks export --devnet net --output old.blocks");
+    let next_height = saved["to_height"].as_u64().unwrap() + 1;
+    recover_from("first.snapshot");
+    devnet.run_json("snapshot export --devnet net --output second.snapshot");
+    let fork_height = recover_from("second.snapshot");
+    devnet.wait_for_height("p0", next_height);
+    let export = format!(
+        "blocks export --devnet net --from-height {next_height} --output new.blocks --json"
+    );
+    let result = devnet.run_command(&export);
+    assert!(
+        result.exit_code != Some(0)
+            || result.parse_json()["from_height"].as_u64() <= Some(fork_height + 1),
+        "known issue: the backups have a gap"
+    );
+}
+
+#[test]
 fn blocks_of_an_unproven_branch_are_served_once_a_peer_has_the_last_one() {
     let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 1 --protocol-version 2");
     devnet.wait_for_height("p0", 6);

@@ -45,14 +45,53 @@ pub(crate) async fn fetch_digest_calls<E: Runtime>(
                         shared.history.add_missing_calls(calls)?;
                     }
                 }
-                Err(error) => {
-                    // Release 0.5.0 closes the connection at the first request.
-                    is_conclusive &= index == 0 && !matches!(error, PeerError::Declined);
+                // Release 0.5.0 closes the connection at the first request.
+                Err(error) if index == 0 && !matches!(error, PeerError::Declined) => {
+                    is_conclusive &= fetch_from_blocks(context, shared, &peer.address).await?;
+                    break;
+                }
+                Err(_) => {
+                    is_conclusive = false;
                     break;
                 }
             }
         }
     }
+}
+
+/// Takes the missing calls out of the blocks of the peer at `address`. Returns false if the peer is
+/// reachable, and has not supplied a block that it reports.
+async fn fetch_from_blocks<E: Runtime>(
+    context: &E,
+    shared: &Arc<NetworkState>,
+    address: &str,
+) -> Result<bool, LocalFault> {
+    let Ok(mut peer) = Peer::connect_with_timeout(context, shared, address, MAX_ROUND_TRIP).await
+    else {
+        return Ok(true);
+    };
+    let stored_heights = peer.status.first_height..=peer.status.stored_height;
+    let heights = shared.history.list_missing_digest_heights().into_iter();
+    for height in heights.filter(|height| stored_heights.contains(height)) {
+        let request = Message::GetBlocks {
+            first_height: height,
+            last_height: height,
+        };
+        let max_bytes = shared.config.limits.max_frame_bytes;
+        let response = peer.send_request(context, shared, &request, max_bytes, RESPONSE_TIMEOUT);
+        let Ok(Ok(Message::Blocks(blocks))) =
+            response.await.map(|frame| Message::from_frame(&frame))
+        else {
+            return Ok(false);
+        };
+        // The digests verify the calls, so the blocks need no other check.
+        let entries = blocks.iter().flat_map(|stored| stored.block.entries.iter());
+        for entry in entries.filter(|entry| !entry.receipt.calls.is_empty()) {
+            let (id, receipts) = (entry.transaction.id(), entry.receipt.calls.clone());
+            (shared.history).add_missing_calls(&TransactionCalls { id, receipts })?;
+        }
+    }
+    Ok(true)
 }
 
 async fn request_calls<E: Runtime>(

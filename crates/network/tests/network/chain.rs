@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use meterchain_crypto::{ProducerKeys, create_certificate, derive_devnet_key, sign_transaction};
 use meterchain_types::{
-    Block, BlockEntry, BlockHeader, BodyCommitments, EpochConfig, FinalBlock, Hash, Incarnation,
-    MAX_BLOCK_BYTES, Name, PROTOCOL_VERSION, Parameters, Producer, Receipt, Rules, SeedProof,
-    SignedHeader, SignedTransaction, Transaction, Version,
+    Block, BlockEntry, BlockHeader, BodyCommitments, CallReceipt, EpochConfig, FinalBlock, Hash,
+    Incarnation, MAX_BLOCK_BYTES, Name, PROTOCOL_VERSION, Parameters, Producer, Receipt, Rules,
+    SeedProof, SignedHeader, SignedTransaction, Transaction, Version,
 };
 
 pub const CHAIN_ID: Hash = Hash([7; 32]);
@@ -17,6 +17,8 @@ pub struct TestChain {
     pub genesis_epoch: Arc<EpochConfig>,
     /// The size of the one transaction in each new block.
     pub payload_bytes: usize,
+    /// The calls after the draw of that transaction.
+    pub calls: Vec<CallReceipt>,
     /// The protocol version that each new epoch boundary announces.
     pub next_protocol_version: u32,
     /// The protocol version and the incarnation in each new header.
@@ -36,6 +38,7 @@ impl TestChain {
             blocks: Vec::new(),
             genesis_epoch: epoch.clone(),
             payload_bytes: 16,
+            calls: Vec::new(),
             next_protocol_version: PROTOCOL_VERSION,
             header_version: (PROTOCOL_VERSION, Incarnation::default()),
             slot_offset: 0,
@@ -83,6 +86,7 @@ impl TestChain {
             scaled_usage: 0,
             inputs: Vec::new(),
             return_value: Vec::new(),
+            calls: self.calls.clone(),
             ..Receipt::default()
         };
         let transaction = create_transaction(height, self.payload_bytes);

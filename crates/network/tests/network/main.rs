@@ -4,6 +4,7 @@ mod access;
 mod catch_up;
 mod chain;
 mod cluster;
+mod digest_calls;
 mod host;
 mod incarnations;
 mod link;

@@ -56,6 +56,8 @@ pub enum Fault {
     CorruptSnapshot,
     /// Claims to have pruned its history, and stops serving in the middle of a snapshot.
     TruncatedSnapshot,
+    /// Closes the connection at a request for the calls of digests, as release 0.5.0 does.
+    OldRelease,
 }
 
 pub const BLOCK_FAULTS: [Fault; 17] = [
@@ -191,6 +193,7 @@ impl ScriptedConnection {
                 (Message::GetSnapshotPart { height, .. }, Fault::CorruptSnapshot) => {
                     Message::SnapshotPart(create_snapshot_part(height, 0))
                 }
+                (Message::GetDigestCalls(_), Fault::OldRelease) => return Ok(()),
                 _ => Message::Declined,
             };
             self.send_message(response).await?;
@@ -211,7 +214,7 @@ impl ScriptedConnection {
             tip.header = Arc::new(SignedHeader::new(header, *tip.header.signature()));
         }
         let is_pruned = !BLOCK_FAULTS.contains(&self.fault)
-            && ![Fault::LargeFrame, Fault::InvalidLongRun].contains(&self.fault);
+            && ![Fault::LargeFrame, Fault::InvalidLongRun, Fault::OldRelease].contains(&self.fault);
         PeerStatus {
             certified,
             first_height: if is_pruned { chain.get_height() } else { 0 },

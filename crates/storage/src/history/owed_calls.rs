@@ -147,6 +147,15 @@ impl HistoryStore {
         Vec::from_iter(self.0.kept_calls.lock().missing_digests.keys().copied())
     }
 
+    /// Returns the heights of the blocks that hold [`Self::list_missing_digests`].
+    pub fn list_missing_digest_heights(&self) -> BTreeSet<u64> {
+        let kept = self.0.kept_calls.lock();
+        kept.missing_digests
+            .values()
+            .map(|digest| digest.height)
+            .collect()
+    }
+
     /// Durably stores the untrusted `calls` if they are those of a missing digest, and returns whether
     /// they are.
     pub fn add_missing_calls(&self, calls: &TransactionCalls) -> Result<bool, LocalFault> {

@@ -98,3 +98,27 @@ fn upgrade_to_version_3_keeps_native_code() {
     assert!(engine.is_compiled(Rules::V3, &code_hash));
     assert!(!engine.is_compiled(Rules::V1, &code_hash));
 }
+
+#[test]
+#[should_panic(expected = "known issue: every call loads its module again")]
+fn known_issue_3000_contracts_that_take_turns_load_no_module_for_most_calls() {
+    // A hundredth of the contracts and of the cache. Each module has about 20 KB, as a small game does.
+    let padding = "(drop (i32.load (i32.const 100000)))".repeat(2_500);
+    let modules = Vec::from_iter((0..30).map(|index| {
+        let body = format!("(call $return (i64.const {index}))");
+        build_action(&format!("(func {padding})"), &body)
+    }));
+    let mut host = TestHost::new(modules[0].clone());
+    host.engine = Engine::new(Compilation::Disabled, DEFAULT_CACHE_BYTES / 100);
+    for _ in 0..3 {
+        host.load_count = 0;
+        for module in &modules {
+            host.deploy_contract("game", module.clone());
+            assert!(host.call_engine("run", b"").unwrap().result.is_ok());
+        }
+    }
+    assert!(
+        host.load_count < modules.len() / 2,
+        "known issue: every call loads its module again"
+    );
+}

@@ -8,7 +8,8 @@ use meterchain_chain::records::{
 use meterchain_models::{CallInfo, OwedCall, OwedCallPage, schema};
 use meterchain_storage::{HistoryStore, StoredTransaction};
 use meterchain_types::{
-    CallId, CallProof, CallReceipt, Name, ResourceCost, TransactionId, encode, get_encoded_length,
+    CallId, CallProof, CallReceipt, LocalFault, Name, ResourceCost, TransactionId, encode,
+    get_encoded_length,
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -54,8 +55,17 @@ fn describe_call(scope: &RequestScope, id: CallId) -> ApiResult<CallInfo> {
     // A backfill can extend the history during the search, and pruning can shorten it.
     let was_covered = history.covers_lifetime(transaction_id.expiry_slot())?;
     // Whether a call of a later block is owed is not in this state yet.
-    let stored = (history.find_transaction(&transaction_id)?)
-        .filter(|stored| stored.height <= head.header.height);
+    let stored = match history.find_transaction(&transaction_id) {
+        // A retry needs no block if the state or the node has the call.
+        Err(LocalFault::LostBlocks { .. }) if owed_call.is_some() => None,
+        Err(LocalFault::Archive(_))
+            if owed_call.is_some()
+                && (digest.is_none() || history.find_kept_calls(&transaction_id)?.is_some()) =>
+        {
+            None
+        }
+        stored => stored?.filter(|stored| stored.height <= head.header.height),
+    };
     let mut decoder = ReceiptDecoder::new(&context.source.abis, head);
     let receipt = (stored.as_ref())
         .and_then(|stored| decoder.decode_call(FinalEntry::from(stored), id.index()));
