@@ -15,4 +15,4 @@ The link was slow because the generator's host was: round trips within the regio
 
 **A regression of the first fix,** found by a model that reviewed it. A client that kept 3,000 calls outstanding on 4 Mbit/s got no feed block, response or refusal for 30 s, because the
 results of its new calls extended the loop that wrote results. The session now reads only during as many results as were due when it began. The longest gap was then 7.4 s, against 4 to 8 on 0.5.0.
-`client_that_replaces_each_result_with_a_request_still_gets_its_feed` covers it, but was not run without that fix.
+`client_that_replaces_each_result_with_a_request_still_gets_its_feed` covers it, and failed without that fix.
