@@ -4,12 +4,13 @@
 
 **Symptom.** Four producers had 0.04 of a core, and a call after the flip computed for seconds only after a loss. The table counts the views that ended as `silent` although their leader had started a block.
 
-| Runs of 300 s | With a losing draw | With a winning draw |
+| Runs of 300 to 400 s | With a losing draw | With a winning draw |
 |---|---|---|
 | The first tester's eight | 24 | 9 |
 | Six more | 25 | 11 |
 | Three without the later call's work | 11 | 12 |
 | Six with the first version of the fix | 23 | 19 |
+| Six with the fix, in which 263 losses and 265 wins stood | 0 | 0 |
 
 **Cause.** A throttle stops a process until it has repaid what it overdrew, so a busy leader paused for longer than the 0.3 s that voters allow. The guarantee had excluded that by an assumption.
 

@@ -22,7 +22,9 @@ and a slow one showed its result only at its end.
 **What remains.** A leader that alone becomes about 40 times slower than the minimum hardware, between its last probe and the end of its run, still loses a view with the default draw limit's slowest code. Voters cannot tell it from a faulty one,
 so this is a failure of that producer, which a longer run is exposed to for longer, as to a crash. The same holds for a quorum that becomes over 256 times slower, or 16 times for the largest reservation.
 
-**Cost.** The draw that stands stops finality for as long as it takes: 39 s in a run at 0.12 of a core. On a quorum that is slower than the minimum hardware, a faulty leader holds its view for up to 320 s instead of 20 s.
+In six runs with the fix, 4 losses and 4 wins stood, and no view reached its timeout. In two more the flip expired without a receipt.
+
+**Cost.** The draw that stands stops finality for as long as it takes: 32 to 50 s in those runs. On a quorum that is slower than the minimum hardware, a faulty leader holds its view for up to 320 s instead of 20 s.
 Version 5 allows 400 million fuel, so there it has 31 s on minimum hardware. A probe on a fast machine has eight times as many rounds, still within 2% of a core.
 
 **Test.** `draws::slowdown_just_before_a_draw_cancels_no_loss` failed without the fix. The simulated probe had known each change at once, and now takes 2 s. `draw_capacity::tests` and `speed_probe::tests` have the rules.
