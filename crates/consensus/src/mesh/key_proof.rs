@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use commonware_codec::Encode;
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_runtime::{IoBuf, IoBufs};
+use commonware_runtime::IoBufs;
 use commonware_stream::{Receiver, Sender};
 use meterchain_transport::NetworkKeys;
 use meterchain_types::{Hash, Name};
@@ -19,8 +19,6 @@ use super::CONTROL_INDEX;
 /// The network's framing: the discriminant of a data message, and the control channel's index.
 /// The length of the payload follows as a varint.
 const FRAME_PREFIX: [u8; 2] = [0, CONTROL_INDEX];
-/// The network's whole frame for a ping, which it ignores.
-const PING_FRAME: [u8; 1] = [1];
 /// The start of a proof's payload, which the tags follow. No control message starts like it.
 const PROOF_MARKER: &[u8] = b"meterchain/network-keys/v1";
 /// A proof covers at most this many keys, the newest first.
@@ -197,20 +195,9 @@ impl<R> Drop for CheckingReceiver<R> {
 impl<R: Receiver> Receiver for CheckingReceiver<R> {
     type Error = ReceiveError<R::Error>;
 
-    /// Drops a ping unless it follows another. The network stops reading for up to 1 s after two that a
-    /// queue has brought together, which would make their sender appear silent.
-    async fn recv(&mut self) -> Result<IoBufs, Self::Error> {
-        match self.receive_frame().await? {
-            frame if frame.as_ref() == PING_FRAME => self.receive_frame().await.map(Into::into),
-            frame => Ok(frame.into()),
-        }
-    }
-}
-
-impl<R: Receiver> CheckingReceiver<R> {
     /// A message follows each proof. A second proof in its place is returned, so that the control
     /// channel's rate limit applies to a flood of them.
-    async fn receive_frame(&mut self) -> Result<IoBuf, ReceiveError<R::Error>> {
+    async fn recv(&mut self) -> Result<IoBufs, Self::Error> {
         let mut frame = (self.inner.recv().await.map_err(ReceiveError::Stream)?).coalesce();
         if let Some(tags) = decode_proof(frame.as_ref()) {
             self.peer_tags = tags;
@@ -218,7 +205,7 @@ impl<R: Receiver> CheckingReceiver<R> {
         }
         self.set_admitted(self.check.admit_peer(&self.peer, &self.peer_tags));
         match self.is_admitted {
-            true => Ok(frame),
+            true => Ok(frame.into()),
             false => Err(ReceiveError::NoSharedKey),
         }
     }
@@ -238,7 +225,7 @@ mod tests {
 
     const OLD_KEY: [u8; 32] = [1; 32];
     const NEW_KEY: [u8; 32] = [2; 32];
-    const MESSAGE: &[u8] = &[0, 0, 0];
+    const PING: &[u8] = &[1];
 
     #[derive(Clone, Default)]
     struct Pipe(Arc<Mutex<VecDeque<IoBufs>>>);
@@ -276,22 +263,8 @@ mod tests {
     }
 
     fn is_delivered(sender: &mut impl Sender, receiver: &mut impl Receiver) -> bool {
-        block_on(sender.send(MESSAGE.to_vec())).unwrap();
-        block_on(receiver.recv()).is_ok_and(|frame| frame.coalesce().as_ref() == MESSAGE)
-    }
-
-    #[test]
-    fn only_consecutive_pings_reach_the_networks_rate_limit() {
-        let checks = [0, 1].map(|index| create_check(index, &[OLD_KEY]));
-        let (mut sender, mut receiver) = connect(&checks[0], &checks[1]);
-        let ping = &PING_FRAME[..];
-        for frame in [ping, MESSAGE, ping, MESSAGE, ping, ping] {
-            block_on(sender.send(frame.to_vec())).unwrap();
-        }
-        for expected in [MESSAGE, MESSAGE, ping] {
-            let frame = block_on(receiver.recv()).unwrap().coalesce();
-            assert_eq!(frame.as_ref(), expected);
-        }
+        block_on(sender.send(PING.to_vec())).unwrap();
+        block_on(receiver.recv()).is_ok_and(|frame| frame.coalesce().as_ref() == PING)
     }
 
     #[test]

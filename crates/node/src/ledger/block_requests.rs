@@ -49,9 +49,7 @@ impl Ledger {
         let list_peers = |round| {
             (mesh.as_ref()).map_or_else(Vec::new, |mesh| transfer::list_sources(mesh, state, round))
         };
-        let is_active =
-            |peer: &Name| (mesh.as_ref()).is_some_and(|mesh| mesh.status.is_peer_active(peer));
-        for action in self.block_sync.poll_requests(now, list_peers, is_active) {
+        for action in self.block_sync.poll_requests(now, list_peers) {
             match action {
                 SyncAction::RequestRange => self.services.network.request_catch_up(),
                 SyncAction::RequestBlock {

@@ -187,12 +187,11 @@ impl BlockSync {
     }
 
     /// Returns the requests that are due. `list_peers` returns the producers to ask for a round's
-    /// block, best first. A peer is asked again only if it `is_active`, since its first copy can otherwise still be queued.
+    /// block, best first.
     pub fn poll_requests(
         &mut self,
         now: Uptime,
         list_peers: impl Fn(Round) -> Vec<Name>,
-        is_active: impl Fn(&Name) -> bool,
     ) -> Vec<SyncAction> {
         let mut actions = Vec::new();
         for (block_id, fetch) in &mut self.fetches {
@@ -206,8 +205,7 @@ impl BlockSync {
             }
             let mut peers = list_peers(fetch.round);
             peers.retain(|peer| {
-                (fetch.downloads.get(peer))
-                    .is_none_or(|download| download.timeout_time <= now && is_active(peer))
+                (fetch.downloads.get(peer)).is_none_or(|download| download.timeout_time <= now)
             });
             if self.status >= SyncStatus::Behind || peers.is_empty() {
                 continue;
@@ -252,13 +250,9 @@ mod tests {
 
     fn poll_at_deadline(sync: &mut BlockSync) -> Vec<SyncAction> {
         let (deadline, peers) = (sync.get_deadline().unwrap(), ["p1", "p2"].map(parse_name));
-        let early = sync.poll_requests(
-            deadline - Duration::from_millis(1),
-            |_| peers.into(),
-            |_| true,
-        );
+        let early = sync.poll_requests(deadline - Duration::from_millis(1), |_| peers.into());
         assert_eq!(early, []);
-        sync.poll_requests(deadline, |_| peers.into(), |_| true)
+        sync.poll_requests(deadline, |_| peers.into())
     }
 
     fn create_request(peer: &str) -> SyncAction {
@@ -279,17 +273,6 @@ mod tests {
         }
         sync.set_missing_blocks(BTreeMap::new(), Uptime::ZERO, |_| Duration::ZERO);
         assert_eq!(sync.get_deadline(), None);
-    }
-
-    #[test]
-    fn inactive_peer_is_asked_only_once() {
-        let mut sync = create_sync(0);
-        let actions = (0..3).flat_map(|_| {
-            let deadline = sync.get_deadline().unwrap();
-            sync.poll_requests(deadline, |_| vec![parse_name("p1")], |_| false)
-        });
-        let requests = actions.filter(|action| *action == create_request("p1"));
-        assert_eq!(requests.count(), 1);
     }
 
     #[test]
@@ -359,7 +342,7 @@ mod tests {
         for delivered_count in 0..10 * part_count {
             now += part_time;
             while let Some(deadline) = sync.get_deadline().filter(|deadline| *deadline < now) {
-                for action in sync.poll_requests(deadline, |_| peers.into(), |_| true) {
+                for action in sync.poll_requests(deadline, |_| peers.into()) {
                     if let SyncAction::RequestBlock { peer, .. } = action {
                         queues.entry(peer).or_default().extend(0..part_count);
                         request_count += 1;

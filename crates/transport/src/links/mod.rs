@@ -130,10 +130,6 @@ impl Link {
         if round_trip <= MAX_NEAR_ROUND_TRIP {
             self.near_until_tick = tick + NEAR_LIFETIME_TICKS;
         }
-        // A path that has slowed down since its probe also makes a near peer distant, by its queue.
-        if !self.is_distant && self.near_until_tick > 0 && tick > self.near_until_tick {
-            self.outbox.reset_breaker();
-        }
         (self.round_trip, self.is_distant) = (round_trip, tick > self.near_until_tick);
     }
 
@@ -375,8 +371,8 @@ impl Links {
         }
     }
 
-    /// Probes each announced peer whose breaker is due. Near peers are probed too, so that they
-    /// can get keepalives.
+    /// Probes each announced peer whose breaker is due. Near peers are probed too, so that their
+    /// links are ready if the round trip grows.
     async fn send_probes(self, context: impl Clock + Resolver) {
         loop {
             context.sleep(TICK * ANNOUNCEMENT_TICKS as u32).await;

@@ -66,7 +66,7 @@ impl Outbox {
         matches!(self.breaker, Breaker::Passing { .. })
     }
 
-    /// Requires a new probe at once, because the keys or the path have changed.
+    /// Requires a new probe at once, because the keys have changed.
     pub fn reset_breaker(&mut self) {
         (self.breaker, self.backoff_ticks) = (Breaker::Tripped { probe_tick: 0 }, 0);
     }

@@ -297,21 +297,6 @@ fn near_peer_becomes_distant_only_if_its_round_trip_stays_long() {
 }
 
 #[test]
-fn near_peer_that_becomes_distant_needs_a_new_probe() {
-    run_pair(async |mut pair| {
-        pair.sides[0].mailboxes.lock()[0].round_trip = Some(Duration::from_millis(1));
-        pair.run_seconds(1).await;
-        pair.sides[0].mailboxes.lock()[0].round_trip = None;
-        pair.set_interference(|_| Vec::new());
-        pair.run_seconds(11).await;
-        assert_eq!(pair.links[0].count_distant_peers(), (0, 1));
-        pair.set_interference(|bytes| vec![bytes]);
-        pair.run_seconds(3).await;
-        assert_eq!(pair.links[0].count_distant_peers(), (1, 0));
-    });
-}
-
-#[test]
 fn repeated_datagram_does_not_show_that_its_sender_is_alive() {
     run_pair(async |mut pair| {
         let recording = pair.record_datagrams();
