@@ -34,7 +34,26 @@ E first sent each shard of a probe by itself, and its rows are from that version
 Pacing was tried later: large messages left at four times the rate that the last second had proven, at least 1 Mbit/s, with a burst of 200 ms. 2 of 24 seeds still cancelled a draw after the fall, against about one in eight
 without it, so it was not kept. Why those two failed was not traced.
 
-**Why the rest stays.** Pacing needs a rate. A sender that has measured a fast link cannot know that it has slowed down until a burst is late, and a slow start for each burst would cost every block several round trips.
+**Traced causes.** The first burst is not the whole cause. In a later run, 5 of 40 seeds cancelled 7 losses and no win, each 40 to 90 s after the fall. A loss's block spends seconds on the links, so it is more exposed to these faults than a win's.
+
+| Defect | Attempted fix |
+|---|---|
+| A near peer becomes distant by the queue, and then gets up to 490 KB of datagrams, on the strength of a probe from before the fall | F: a peer that becomes distant needs a new probe |
+| A voter that lacked the block asked its leader for it five times in 4 s, and the leader's uplink then had a queue of 11 s | G: a peer is asked again only if a message of it has arrived in the last 2 s |
+| The mesh's library sends a ping every 2 s, and stops reading for up to 1 s if two arrive within a second. After a queue of 6 s, all three voters read nothing of the last leader for 0.7 s although it was sending | H: the receiver drops a ping unless it follows another. Another interval is no option beside 0.5.0, which keeps its own |
+
+| Changes | Seeds that cancel a draw | Other tests |
+|---|---|---|
+| F and G | 1 of 60 | Not run |
+| F, G and H | **0 of 260** | F raises the p99 of `two_thin_uplinks_of_seven_keep_…` from 507 to 1,359 ms: the thin producers get their turns back. Why was not traced |
+| G, H, and instead of F only messages of over 24 KiB take TCP | The test of 40 seeds failed, on a later commit. Its message was lost | All other simulations pass, with the change below |
+
+With H, `competing_blocks_of_one_height_share_transactions_with_50000_pending` reaches 28 of its 32 fork switches, probably because the reader's pause had prolonged each partition. It passes with 26 partitions instead of 20.
+
+None of this is in the code. The commit "Try to keep a thin link's queues from outlasting their view" has F, G and H with a test for each, and the next one reverts it. The next step is to trace F's effect on thin uplinks.
+H should matter on any link whose packets are held for over a second, which was not measured.
+
+**Why pacing is no fix.** Pacing needs a rate. A sender that has measured a fast link cannot know that it has slowed down until a burst is late, and a slow start for each burst would cost every block several round trips.
 A shaper that lets 3 KB pass at once would hide from the probe in the same way; that was not run. After the first late burst, the probes fail and the path stays on TCP.
 [The guarantee](../../../docs/reference/guarantees.md#what-a-draw-withstands) assumes that no queue holds packets for over 0.3 s. A deferred draw does not depend on that.
 
