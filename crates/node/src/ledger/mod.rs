@@ -361,11 +361,8 @@ impl Ledger {
                 .max(self.fork_choice.get_unapplied_certificate_count() as u64),
         );
         let is_behind = self.block_sync.get_status() > SyncStatus::Current;
-        // The parent becomes final early in a turn, and packing it would take cores from the build.
-        // One of two producers builds too often to wait for a pause.
-        let producer_count = self.fork_choice.get_final_state().epoch.producers.len();
-        let is_leading = self.build.is_some() && producer_count > 2;
-        (self.services.history).set_packing_deferred(is_behind || is_leading);
+        self.services.history.set_packing_deferred(is_behind);
+        (self.services.history).set_packing_paused(self.build.is_some());
         let is_far_behind = self.block_sync.get_status() >= SyncStatus::Behind;
         let update =
             (self.fork_choice).update_progress(&self.services.progress.borrow(), is_far_behind);
