@@ -394,6 +394,12 @@ impl ConsensusStatus {
         })
     }
 
+    /// Returns whether `view` will have no block, because its leader has declined it or is absent.
+    pub fn is_turn_vacant(&self, view: u64) -> bool {
+        (self.get_turns())
+            .is_some_and(|turns| turns.update(|monitor, _| monitor.is_turn_vacant(view)))
+    }
+
     /// Records that `producer`, or else this one, is about to execute a block for `view`.
     pub fn record_build(&self, producer: Option<Name>, epoch: u64, view: u64) {
         self.update_monitor(epoch, |monitor| monitor.record_build(producer, view));

@@ -363,10 +363,11 @@ impl TurnMonitor {
         });
     }
 
-    /// Returns why the leader of `view` is skipped without a wait. Its draft runs during the
-    /// previous view, so this uses nothing of that one, and the leader can ask before it starts.
+    /// Returns why the leader of `view` is skipped without a wait. Its draft runs from the view of the
+    /// last block on, so this uses no vote for that one, and the leader can ask before it starts.
     pub fn find_skip_reason(&mut self, view: u64, now: SystemTime) -> Option<SkipReason> {
-        self.rate_votes(view.saturating_sub(1), now);
+        let parent = (self.views.range(..view)).rfind(|(_, record)| record.has_proposal);
+        self.rate_votes(parent.map_or(0, |(parent_view, _)| *parent_view), now);
         self.predict_skip_reason(view)
     }
 
@@ -435,6 +436,14 @@ impl TurnMonitor {
     fn is_absent(&self, index: usize) -> bool {
         self.liveness.is_silent(index)
             || self.liveness.get_availability(index) == Some(Availability::NotVoting)
+    }
+
+    /// Returns whether `view` will have no block, because its leader has declined it or is absent.
+    pub fn is_turn_vacant(&self, view: u64) -> bool {
+        let (leader, record) = (self.get_leader(view), self.views.get(&view));
+        let is_declined = record.is_some_and(|record| record.declining_indexes.contains(&leader));
+        record.is_none_or(|record| !record.has_proposal)
+            && (is_declined || self.is_absent(leader) && self.is_quorum_reachable())
     }
 
     /// Returns up to `count` views with their leaders, from the current one on, that are expected to make a block.

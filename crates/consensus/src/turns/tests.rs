@@ -423,6 +423,38 @@ fn busy_producer_declines_three_views_ahead_unless_its_draft_has_begun_or_f_othe
 }
 
 #[test]
+fn turn_is_vacant_if_its_leader_has_declined_or_is_silent_beside_a_quorum() {
+    for (silent_count, expected) in [(0, [false, true]), (6, [true, true]), (7, [false, true])] {
+        let mut fixture = Fixture::new();
+        fixture.silent_indexes = Vec::from_iter(1..=silent_count);
+        fixture.advance_ms(1_000);
+        fixture.monitor.record_decline(9, fixture.view + 9);
+        let views = [1, 9].map(|index| fixture.view + index);
+        assert_eq!(
+            views.map(|view| fixture.monitor.is_turn_vacant(view)),
+            expected
+        );
+        fixture.monitor.record_proposal(views[1]);
+        assert!(!fixture.monitor.is_turn_vacant(views[1]));
+    }
+}
+
+/// The leader's draft runs from its parent's view on, and can delay the departure of that vote.
+#[test]
+fn late_vote_for_the_parent_does_not_skip_the_leader_after_a_declined_view() {
+    for (late_count, is_skipped) in [(7, false), (8, true)] {
+        let mut fixture = Fixture::new();
+        let leader = late_count + 1;
+        (0..late_count).for_each(|_| fixture.finalize_view(&[leader]));
+        fixture.monitor.record_decline(late_count, fixture.view);
+        fixture.advance_ms(200);
+        fixture.nullify_view();
+        assert_eq!(fixture.get_leader(), leader);
+        assert_eq!(fixture.monitor.is_skipped(fixture.view), is_skipped);
+    }
+}
+
+#[test]
 fn votes_for_other_blocks_count_as_missing() {
     let mut fixture = Fixture::new();
     for _ in 0..PRODUCER_COUNT {

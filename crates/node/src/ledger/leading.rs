@@ -6,10 +6,18 @@ use meterchain_platform::{NodeEvent, emit_event};
 use meterchain_types::{Hash, LocalFault, Name, Rules};
 use tracing::{debug, warn};
 
-use super::Ledger;
 use super::proposer::{Build, DeclineReason, ProposerAction};
+use super::{Ledger, LedgerServices};
 use crate::peers::Mesh;
 use crate::wire::{BlockMessage, Round};
+
+impl LedgerServices {
+    /// Returns whether `round` has been skipped, or its leader has declined it or is absent.
+    fn is_round_empty(&self, round: Round) -> bool {
+        self.progress.borrow().skipped_rounds.contains(&round)
+            || (self.mesh.as_ref()).is_some_and(|mesh| mesh.status.is_turn_vacant(round.view))
+    }
+}
 
 impl Ledger {
     /// Performs the proposer's actions, up to one build step. Returns whether it sealed a block.
@@ -17,6 +25,7 @@ impl Ledger {
         const HAS_BUILD: &str = "the proposer starts a build before it uses one";
         while let Some(action) = self.proposer.poll_action(
             &self.fork_choice,
+            &|round| self.services.is_round_empty(round),
             self.block_sync.get_status(),
             self.services.read_clocks(),
         ) {

@@ -63,14 +63,15 @@ impl StreamFeedback {
         let mut voters = peers.to_vec();
         voters.retain(|peer| mesh.status.is_peer_active(peer));
         let required_count = get_quorum(peers.len() + 1) - 1;
-        // Quorums form without a late voter, whatever it reports. `f` leaders can delay `f` of its votes.
-        for (name, report) in mesh.status.list_producer_reports() {
-            if report.late_vote_count > peers.len() - required_count
-                && voters.len() > required_count
-            {
-                voters.retain(|peer| *peer != name);
-            }
-        }
+        let reports = mesh.status.list_producer_reports().into_iter();
+        let late_counts = reports.map(|(name, report)| (report.late_vote_count, name));
+        let fault_bound = peers.len() - required_count;
+        remove_late_voters(
+            &mut voters,
+            late_counts.collect(),
+            required_count,
+            fault_bound,
+        );
         let throughput = self.measure_throughput();
         let mut capacity = self.capacity.lock();
         capacity.begin_stream(&voters, required_count, stream.request_time, throughput);
@@ -195,6 +196,22 @@ impl StreamFeedback {
     }
 }
 
+/// Quorums form without a late voter, whatever it reports. `fault_bound` leaders can delay that many of its votes.
+/// The latest go first, so that the quorum keeps a slow voter rather than one that is catching up.
+fn remove_late_voters(
+    voters: &mut Vec<Name>,
+    mut late_counts: Vec<(usize, Name)>,
+    required_count: usize,
+    fault_bound: usize,
+) {
+    late_counts.sort_unstable();
+    for (late_count, name) in late_counts.into_iter().rev() {
+        if late_count > fault_bound && voters.len() > required_count {
+            voters.retain(|voter| *voter != name);
+        }
+    }
+}
+
 /// Sends `peer` those of the chunks `indexes` that it may get again.
 pub(super) fn send_repairs(
     mesh: &Mesh,
@@ -230,4 +247,26 @@ fn send_flow_message(mesh: &Mesh, recipients: &[Name], round: Round, message: Fl
         recipients,
         &BlockMessage::Flow(round, message),
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use meterchain_testkit::parse_name;
+
+    use super::*;
+
+    #[test]
+    fn quorum_keeps_a_slow_voter_rather_than_one_of_a_returning_region() {
+        let names = ["p1", "p2", "p3", "p4", "p5", "p6"].map(parse_name);
+        for (late_counts, expected) in [([3, 5, 5, 0, 0, 0], 0), ([5, 5, 3, 0, 0, 0], 2)] {
+            let mut voters = names.to_vec();
+            remove_late_voters(
+                &mut voters,
+                late_counts.into_iter().zip(names).collect(),
+                4,
+                2,
+            );
+            assert_eq!(voters, [names[expected], names[3], names[4], names[5]]);
+        }
+    }
 }

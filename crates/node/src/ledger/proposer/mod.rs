@@ -1,6 +1,7 @@
 //! Decides when this node drafts, builds, seals or declines a block.
 //!
 //! The next leader starts a draft once it has voted for the parent, so that no run delays that vote.
+//! Views between the two that will have no block do not hold the draft up.
 //! No byte of a draft leaves the node before the engine grants its view. Discarding one therefore
 //! reveals no draw, and each view still has at most one published block.
 
@@ -20,6 +21,7 @@ use tokio::sync::oneshot;
 pub(super) use self::build::Build;
 use super::block_sync::SyncStatus;
 use super::fork_choice::ForkChoice;
+use crate::progress::VIEW_WINDOW;
 use crate::timer::Uptime;
 use crate::wire::Round;
 
@@ -184,16 +186,20 @@ impl Proposer {
         }
     }
 
+    /// `is_round_empty` returns whether a round has been skipped, or its leader will make no block.
     pub fn poll_action(
         &mut self,
         fork_choice: &ForkChoice,
+        is_round_empty: &dyn Fn(Round) -> bool,
         sync_status: SyncStatus,
         now: Now,
     ) -> Option<ProposerAction> {
         let action;
         (self.state, action) = match std::mem::take(&mut self.state) {
-            State::Idle => self.poll_draft(None, fork_choice, now),
-            State::Drafting(draft) => self.poll_draft(Some(draft), fork_choice, now),
+            State::Idle => self.poll_draft(None, fork_choice, is_round_empty, now),
+            State::Drafting(draft) => {
+                self.poll_draft(Some(draft), fork_choice, is_round_empty, now)
+            }
             State::AwaitingParent(turn, _) | State::Building(turn, _) if turn.reply.is_closed() => {
                 (State::Idle, Some(ProposerAction::Discard))
             }
@@ -215,9 +221,10 @@ impl Proposer {
         &self,
         draft: Option<Draft>,
         fork_choice: &ForkChoice,
+        is_round_empty: &dyn Fn(Round) -> bool,
         now: Now,
     ) -> (State, Option<ProposerAction>) {
-        match (draft, self.predict_turn(fork_choice)) {
+        match (draft, self.predict_turn(fork_choice, is_round_empty)) {
             (Some(draft), Some(view)) if draft.view == view => {
                 // A turn that began now would last at least this long.
                 let seal_time = draft.schedule.seal_time.max(now.uptime + MIN_BUILD_TIME);
@@ -245,22 +252,35 @@ impl Proposer {
         }
     }
 
-    /// Returns the next view if the head is the current view's block and this node leads next.
-    fn predict_turn(&self, fork_choice: &ForkChoice) -> Option<ViewContext> {
+    /// Returns this node's next view, if the views between the head and that one will have no block.
+    fn predict_turn(
+        &self,
+        fork_choice: &ForkChoice,
+        is_round_empty: &dyn Fn(Round) -> bool,
+    ) -> Option<ViewContext> {
         let public_key = self.public_key?;
-        let (head, round) = (fork_choice.get_head(), fork_choice.get_entered_round());
-        let next_round = round.add_views(1);
-        (Round::of_header(&head.header) == round
-            && next_round > self.granted_round
-            && !fork_choice.is_vote_pending()
-            && head.header.next_epoch.is_none()
-            && head.schedule.get_leader(next_round.view)?.public_key == public_key)
-            .then(|| ViewContext {
-                epoch: round.epoch,
-                view: next_round.view,
-                parent_view: round.view,
-                parent_id: head.header.id(),
-            })
+        let (head, entered_round) = (fork_choice.get_head(), fork_choice.get_entered_round());
+        let head_round = Round::of_header(&head.header);
+        if head_round.epoch != entered_round.epoch
+            || head.header.next_epoch.is_some()
+            || head_round == entered_round && fork_choice.is_vote_pending()
+        {
+            return None;
+        }
+        let is_own_turn = |round: Round| {
+            round > entered_round.max(self.granted_round)
+                && (head.schedule.get_leader(round.view))
+                    .is_some_and(|leader| leader.public_key == public_key)
+        };
+        let round = (1..=VIEW_WINDOW)
+            .map(|view_count| head_round.add_views(view_count))
+            .find(|round| is_own_turn(*round) || !is_round_empty(*round))?;
+        is_own_turn(round).then(|| ViewContext {
+            epoch: round.epoch,
+            view: round.view,
+            parent_view: head_round.view,
+            parent_id: head.header.id(),
+        })
     }
 }
 

@@ -1,3 +1,4 @@
+use std::ops::Range;
 use std::time::Duration;
 
 use meterchain_chain::ChainState;
@@ -13,6 +14,8 @@ struct Fixture {
     fork_choice: ForkChoice,
     sync_status: SyncStatus,
     now: Now,
+    /// The views that will have no block.
+    empty_views: Range<u64>,
     genesis_id: Hash,
     parent: (Block, ChainState),
 }
@@ -32,6 +35,7 @@ impl Fixture {
                 uptime: Uptime::ZERO,
                 wall_us: get_block_time_us(block.header.slot).unwrap() + 20_000,
             },
+            empty_views: 0..0,
             genesis_id: genesis.header.id(),
             parent: (block, chain.head),
         }
@@ -56,14 +60,22 @@ impl Fixture {
         receiver
     }
 
+    fn poll_action(&mut self) -> Option<ProposerAction> {
+        let is_round_empty = |round: Round| self.empty_views.contains(&round.view);
+        (self.proposer).poll_action(
+            &self.fork_choice,
+            &is_round_empty,
+            self.sync_status,
+            self.now,
+        )
+    }
+
     /// Returns each action of the next `duration_ms` with its time. Steps are 200 ms apart.
     fn run_for(&mut self, duration_ms: u64) -> Vec<String> {
         let end_time = self.now.uptime + Duration::from_millis(duration_ms);
         let mut actions = Vec::new();
         loop {
-            while let Some(action) =
-                (self.proposer).poll_action(&self.fork_choice, self.sync_status, self.now)
-            {
+            while let Some(action) = self.poll_action() {
                 let name = match action {
                     ProposerAction::Start(_) => "start".into(),
                     ProposerAction::Publish(_) => "publish".into(),
@@ -99,6 +111,38 @@ fn draft_is_published_with_the_turn_and_sealed_on_the_slot_boundary() {
     let _receiver = fixture.begin_turn(1);
     let expected = ["publish 250", "step 250", "step 450", "seal 480"];
     assert_eq!(fixture.run_for(1_000), expected);
+}
+
+#[test]
+fn draft_runs_through_the_views_that_will_have_no_block() {
+    for (empty_views, expected) in [
+        (
+            2..4,
+            &["start 0", "step 0", "step 200", "publish 300", "step 300"][..],
+        ),
+        (2..3, &["start 300", "publish 300", "step 300"]),
+    ] {
+        let mut fixture = Fixture::new();
+        let leader = fixture.parent.1.schedule.get_leader(4).unwrap();
+        fixture.proposer = Proposer::new(Some(leader.public_key));
+        fixture.empty_views = empty_views;
+        fixture.accept_parent();
+        let mut actions = Vec::new();
+        for view in 2..=4 {
+            actions.extend(fixture.run_for(100));
+            fixture.fork_choice.record_entry(Round { epoch: 0, view });
+        }
+        let view = ViewContext {
+            epoch: 0,
+            view: 4,
+            parent_view: 1,
+            parent_id: fixture.parent.0.id(),
+        };
+        let (reply, _receiver) = oneshot::channel();
+        fixture.proposer.begin_turn(view, reply, fixture.now);
+        actions.extend(fixture.run_for(0));
+        assert_eq!(actions, expected);
+    }
 }
 
 #[test]
@@ -206,11 +250,7 @@ fn turn_after_a_skipped_view_fills_the_missed_slot_until_the_backlog_is_gone() {
         let mut time_ms = 0;
         loop {
             fixture.now.uptime = Duration::from_millis(time_ms);
-            match (fixture.proposer).poll_action(
-                &fixture.fork_choice,
-                fixture.sync_status,
-                fixture.now,
-            ) {
+            match fixture.poll_action() {
                 Some(ProposerAction::Publish(plan)) => {
                     assert_eq!(plan.slot, fixture.parent.0.header.slot)
                 }
@@ -237,7 +277,7 @@ fn waits_for_the_quorum_do_not_end_a_late_block_that_has_a_backlog() {
     let _receiver = fixture.begin_turn(0);
     loop {
         let now = fixture.now;
-        match (fixture.proposer).poll_action(&fixture.fork_choice, fixture.sync_status, now) {
+        match fixture.poll_action() {
             Some(ProposerAction::Step { .. }) => {
                 (fixture.proposer).finish_step(now.uptime + STEP_TIME, now.uptime, || true);
             }
