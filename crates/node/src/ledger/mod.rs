@@ -148,6 +148,14 @@ impl Ledger {
             report_progress();
             self.views.record_build_step();
             let deadline = self.run_ready_work().await?;
+            // Once the queue is empty, a block that was expected from it may need a request.
+            let had_queued_blocks =
+                (self.fork_choice).set_stream_input(!inputs.stream_events.is_empty());
+            let deadline = if had_queued_blocks {
+                Some(Uptime::ZERO)
+            } else {
+                deadline
+            };
             // A simulation charges a step's time, and runs the other tasks, only between two polls.
             commonware_runtime::reschedule().await;
             self.services.timers.set_deadline(&mut timer, deadline);
@@ -269,6 +277,7 @@ impl Ledger {
             } => {
                 let now = self.services.timers.get_uptime();
                 self.block_sync.record_chunk(position.round(), now);
+                (self.fork_choice).record_stream_event(position.round(), false);
                 self.replays.add_entries(position, offset, entries);
                 Ok(())
             }
@@ -276,6 +285,7 @@ impl Ledger {
                 block,
                 has_matching_body,
             } => {
+                (self.fork_choice).record_stream_event(Round::of_header(&block.header), true);
                 self.replays.seal_stream(&block);
                 self.fork_choice.add_block(block.clone(), false)?;
                 if has_matching_body {

@@ -20,10 +20,12 @@ pub(in crate::ledger) struct ReplayTask {
 
 impl ForkChoice {
     /// Returns, for each block that a query, a certificate or this node's `turn` waits for, the
-    /// absent block that keeps it from a verdict.
+    /// absent block that keeps it from a verdict. One that only waits in this node's queues is not
+    /// missing, since a fetched copy would be verified and replayed from its start again.
     pub fn list_missing_blocks(&self, turn: Option<&ViewContext>) -> BTreeMap<Hash, Round> {
         self.list_awaited_blocks(turn)
             .filter_map(|(block_id, round)| self.tree.find_missing(block_id, round))
+            .filter(|(block_id, _)| self.rounds.list_queued_ids().all(|id| id != *block_id))
             .collect()
     }
 

@@ -96,6 +96,18 @@ impl ForkChoice {
         self.rounds.record_streamed_header(header);
     }
 
+    /// Records that a chunk or the seal of `round` has passed the signature checks and the ledger's queue.
+    pub fn record_stream_event(&mut self, round: Round, is_seal: bool) {
+        self.rounds.record_stream_event(round, is_seal);
+    }
+
+    /// Records whether that queue holds further events. Returns whether blocks were expected from it.
+    pub fn set_stream_input(&mut self, has_input: bool) -> bool {
+        let had_queued_blocks = self.rounds.list_queued_ids().next().is_some();
+        self.rounds.has_stream_input = has_input;
+        had_queued_blocks
+    }
+
     /// Adds a block whose header is authentic, unless it is known or can no longer become final.
     pub fn add_block(&mut self, block: Block, is_durable: bool) -> Result<(), Box<Conflict>> {
         if !self.tree.can_extend(&block.header)

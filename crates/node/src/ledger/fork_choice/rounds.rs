@@ -24,6 +24,10 @@ struct RoundStatus {
 pub(super) struct Rounds {
     entered: Round,
     statuses: BTreeMap<Round, RoundStatus>,
+    /// The latest round whose stream has reached the ledger, and whether its seal has.
+    stream_position: (Round, bool),
+    /// Whether an event of a stream has just reached the ledger, or waits for it.
+    pub has_stream_input: bool,
 }
 
 impl Rounds {
@@ -42,6 +46,19 @@ impl Rounds {
 
     pub fn get_streamed_header(&self, round: Round) -> Option<&SignedHeader> {
         self.statuses.get(&round)?.streamed_header.as_deref()
+    }
+
+    pub fn record_stream_event(&mut self, round: Round, is_seal: bool) {
+        self.stream_position = self.stream_position.max((round, is_seal));
+        self.has_stream_input = true;
+    }
+
+    /// Returns the blocks whose streams have arrived whole, and whose seals are still in this node's
+    /// queues. A full queue drops seals, so only further input shows that one can still come.
+    pub fn list_queued_ids(&self) -> impl Iterator<Item = Hash> {
+        (self.statuses.range(self.stream_position.0..))
+            .filter(|(round, _)| self.has_stream_input && self.stream_position < (**round, true))
+            .filter_map(|(_, status)| Some(status.streamed_header.as_ref()?.id()))
     }
 
     pub fn record_vote(&mut self, round: Round, is_early: bool) {

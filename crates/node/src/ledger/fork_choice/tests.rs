@@ -393,6 +393,25 @@ fn whole_stream_on_a_valid_parent_gets_a_vote_before_its_verdict_from_version_5_
 }
 
 #[test]
+fn streamed_block_is_missing_only_once_the_queue_is_empty_or_has_passed_its_seal() {
+    let block = &build_branch(0, 1)[0].0.block;
+    for (view, is_seal) in [(1, true), (2, false)] {
+        let mut fork_choice = create_fork_choice(&[]);
+        let is_missing =
+            |fork_choice: &ForkChoice| !fork_choice.list_missing_blocks(None).is_empty();
+        fork_choice.record_notarization(create_round(1), block.id());
+        fork_choice.record_stream_event(create_round(1), false);
+        assert!(is_missing(&fork_choice));
+        fork_choice.record_streamed_header(block.header.clone());
+        assert!(!is_missing(&fork_choice));
+        assert!(fork_choice.set_stream_input(false) && is_missing(&fork_choice));
+        assert!(!fork_choice.set_stream_input(true) && !is_missing(&fork_choice));
+        fork_choice.record_stream_event(create_round(view), is_seal);
+        assert!(is_missing(&fork_choice));
+    }
+}
+
+#[test]
 fn notarized_block_is_certified_only_by_its_verdict() {
     let (branch, mut fork_choice) = (build_branch(0, 1), create_fork_choice(&[]));
     let block = &branch[0].0.block;
