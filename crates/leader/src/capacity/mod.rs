@@ -216,16 +216,18 @@ impl Capacity {
         self.select_quorum_value(f64::INFINITY, get_rate) as u64
     }
 
-    /// Returns what the disks of this node and of a quorum can take from one block.
+    /// Returns what the disks of this node and of a quorum can take from one block. They store it while
+    /// its votes travel, which takes a round trip.
     pub fn get_storage_budget(&self) -> StorageBudget {
         let select_count = |get_count: fn(&StorageBudget) -> u64| {
             let get_value = |voter: &Voter| get_count(&voter.report.storage) as f64;
             self.select_quorum_value(f64::INFINITY, get_value) as u64
         };
-        self.storage.intersect(StorageBudget {
+        let budget = self.storage.intersect(StorageBudget {
             byte_count: select_count(|storage| storage.byte_count),
             key_count: select_count(|storage| storage.key_count),
-        })
+        });
+        budget.add_slack(self.round_trip.min(LATE_VOTE_DELAY))
     }
 
     fn get_baseline(&self) -> Baseline {

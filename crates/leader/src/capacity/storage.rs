@@ -41,6 +41,17 @@ impl StorageBudget {
         }
     }
 
+    /// Returns the budget for a store that may take `slack` longer than [`STORE_TIME`]. The minimum
+    /// is no rate of the disk, so it does not grow.
+    pub(super) fn add_slack(self, slack: Duration) -> Self {
+        let rated_count = self.byte_count.saturating_sub(MIN_BYTE_COUNT) as f64;
+        let added_count = (rated_count * slack.div_duration_f64(STORE_TIME)) as u64;
+        Self {
+            byte_count: self.byte_count.saturating_add(added_count),
+            ..self
+        }
+    }
+
     /// Adapts to a block that took `elapsed` to store. `count_bytes` returns its size.
     pub fn record_stored_block(&mut self, elapsed: Duration, count_bytes: impl FnOnce() -> usize) {
         let limit = self.byte_count.min(MAX_BLOCK_BYTES) as f64;

@@ -510,6 +510,17 @@ fn short_turn_gets_three_round_trips_for_the_replay_and_none_for_the_links() {
 }
 
 #[test]
+fn distant_quorum_may_store_a_block_for_a_round_trip_longer_unless_its_budget_is_the_minimum() {
+    for (round_trip_ms, reported_mib, expected_mib) in [(0, 4, 4), (120, 4, 7), (120, 1, 1)] {
+        let (mut capacity, name) = begin_distant_stream(round_trip_ms);
+        let mut report = VoterReport::default();
+        report.storage.byte_count = reported_mib << 20;
+        capacity.record_report(name, report, Uptime::ZERO);
+        assert_eq!(capacity.get_storage_budget().byte_count, expected_mib << 20);
+    }
+}
+
+#[test]
 fn stall_at_the_start_of_a_stream_does_not_outweigh_a_distant_voters_earlier_streams() {
     let (mut capacity, name) = begin_distant_stream(200);
     let replay_rate = Some(ReplayRate {
