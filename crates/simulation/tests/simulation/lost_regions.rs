@@ -97,40 +97,51 @@ fn bare_quorum_carries_a_load_that_its_slowest_voters_can_replay() {
     assert!(latency_ms <= 1_200, "p99 of {latency_ms} ms");
 }
 
-/// The first region has `f` producers and the second one fewer. The slowest host needs 88% of its time for
-/// the load, and the quorum needs it while the first region is lost.
+/// Cuts a region off for 19 s beside three slow hosts, of which the slowest has 40% of its time.
+fn check_region_loss_beside_slow_hosts(region_index: usize, transaction_time_us: u64) {
+    let (return_ms, duration_ms) = (24_000, 32_000);
+    let mut scenario = Scenario {
+        topology: Topology::create_four_regions(),
+        transfers_per_second: 400,
+        transfer_bytes: 300,
+        transaction_time_us,
+        ..Scenario::new(1, 13, duration_ms)
+    };
+    for (machine_index, available_percent) in [(3, 65), (9, 65), (12, 40)] {
+        scenario.add_stalls(machine_index, available_percent);
+    }
+    scenario.cut_off_region(CUT_OFF_MS, return_ms - CUT_OFF_MS, region_index);
+    let report = run_checked(&scenario);
+    let latencies_ms = (CUT_OFF_MS..duration_ms)
+        .step_by(1_000)
+        .map(|start_ms| report.get_window_latency_ms(start_ms..start_ms + 1_000, 99));
+    let latencies_ms = Vec::from_iter(latencies_ms);
+    let (transition_ms, settled_ms) = latencies_ms.split_at(15);
+    assert!(
+        transition_ms.iter().all(|latency_ms| *latency_ms <= 5_000)
+            && settled_ms.iter().all(|latency_ms| *latency_ms <= 2_000),
+        "the backlog of region {region_index} lasts: p99 by second is {latencies_ms:?}"
+    );
+    let gaps_ms = (report.producers.windows(2)).map(|pair| pair[1].0 - pair[0].0);
+    assert!(gaps_ms.max() <= Some(3_000), "{:?}", report.producers);
+    // The load lasts for 29 s. A refused or expired call has no latency.
+    assert_eq!(report.latencies_ms.len(), 29 * 400);
+}
+
+/// Region 0 has `f` producers, so the quorum needs the slowest host. Region 1 has one fewer. The slowest
+/// voter of the quorum needs 88% and 80% of its time for the load.
 #[test]
 fn slow_hosts_carry_the_load_through_the_loss_and_the_return_of_a_region() {
-    let (return_ms, duration_ms) = (24_000, 32_000);
     [(0, 880), (1, 1_300)]
         .into_par_iter()
-        .for_each(|(region_index, transaction_time_us)| {
-            let mut scenario = Scenario {
-                topology: Topology::create_four_regions(),
-                transfers_per_second: 400,
-                transfer_bytes: 300,
-                transaction_time_us,
-                ..Scenario::new(1, 13, duration_ms)
-            };
-            for (machine_index, available_percent) in [(3, 65), (9, 65), (12, 40)] {
-                scenario.add_stalls(machine_index, available_percent);
-            }
-            scenario.cut_off_region(CUT_OFF_MS, return_ms - CUT_OFF_MS, region_index);
-            let report = run_checked(&scenario);
-            let latencies_ms = (CUT_OFF_MS..duration_ms)
-                .step_by(1_000)
-                .map(|start_ms| report.get_window_latency_ms(start_ms..start_ms + 1_000, 99));
-            let latencies_ms = Vec::from_iter(latencies_ms);
-            let gaps_ms = (report.producers.windows(2)).map(|pair| pair[1].0 - pair[0].0);
-            let gap_ms = gaps_ms.max();
-            let (transition_ms, settled_ms) = latencies_ms.split_at(15);
-            assert!(
-                transition_ms.iter().all(|latency_ms| *latency_ms <= 5_000)
-                    && settled_ms.iter().all(|latency_ms| *latency_ms <= 2_000)
-                    && gap_ms <= Some(3_000),
-                "region {region_index}: gap of {gap_ms:?} ms, p99 by second {latencies_ms:?}"
-            );
-            // The load starts after 3 s. A refused or expired call has no latency.
-            assert_eq!(report.latencies_ms.len(), 400 * 29);
+        .for_each(|(region_index, time_us)| {
+            check_region_loss_beside_slow_hosts(region_index, time_us)
         });
+}
+
+/// The slowest voter needs 94% of its time, and is idle after each skipped turn.
+#[test]
+#[should_panic(expected = "the backlog of region 0 lasts")]
+fn known_issue_skipped_turns_cost_the_slowest_voter_of_a_bare_quorum_no_replay_time() {
+    check_region_loss_beside_slow_hosts(0, 940);
 }
