@@ -10,6 +10,7 @@
 A quorum that is over 16 times slower than the minimum hardware holds draws back as before, since their slowest outcome would stop the chain for minutes.
 
 Four producers that were stopped for 60% of the time, on three busy cores, ran none of 40 such battles before the fix and all 40 after it, the slowest in 11.3 s (one run each).
+With those cores to themselves, all 40 were final within 5 s, as under 0.5.0.
 
 **Cost.** On a slow quorum, a contract with a raised draw limit and slow code can stall a block for up to 16 times as long, until its debt holds it back.
 
