@@ -58,3 +58,9 @@ On real machines, with the first two changes, five lost and quiet hosts besides 
 | Taking every waiting event from the ledger's queue | A lagging node then saw the seal first and replayed the whole block in one step, which delayed its other work. It now takes one step's worth |
 | Guess: the simulation would show the idle voter | Its handover takes 15 ms, so its voters were already about 90% busy. It needed slow syncs, and real logs showed the noisy estimate |
 | Guess: larger blocks would do | The test with seven producers stayed at 3.0 s, since its two slow leaders build at half their replay speed |
+
+## What stands in the way
+
+- **A late chain at 80,000 calls a second stays late.** Its draft then holds nearly the whole block and leaves at once, so the voters receive it only after the seal, and a view takes about 490 ms. On noisy hosts one run stayed 450 ms late for 95 s, with a p99
+  of 1.6 to 2.3 s. On quiet ones it never became late. Without the slack, a late block would be smaller than its load. Only streaming the draft would overlap the two, which [reveals its draws](capacity-estimate.md#not-built-streaming-a-draft). Nothing was tried.
+- **A returned region helps only once it has caught up.** Until then, one pause of a host in the bare quorum can lose a view: a producer logged nothing for 450 ms, and the backlog lasted for seconds.
