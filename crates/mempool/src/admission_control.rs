@@ -1,6 +1,6 @@
 //! Refuses what blocks would not take within a few seconds.
 //!
-//! A queue is *overloaded* if it holds more than [`MAX_BACKLOG_BLOCKS`] blocks are known to have room
+//! A queue is *overloaded* if it holds more than [`MAX_BACKLOG_SLOTS`] slots are known to have room
 //! for, besides what missed slots and small blocks have left. Nothing is refused until then. The
 //! senders of its overdue transactions then get a *window*, a multiple of what recent blocks took
 //! from them. If they are many, the whole pool gets one too, of which a sender may fill less the
@@ -21,7 +21,9 @@ use self::backlog_meter::BacklogMeter;
 /// A transaction is overdue if the block this many slots after its first possible one lacks it.
 const OVERDUE_SLOT_COUNT: u64 = 2;
 /// With the way to the leader and back, a longer backlog would wait for about five seconds.
-const MAX_BACKLOG_BLOCKS: u64 = 5;
+const MAX_BACKLOG_SLOTS: f64 = 5.0;
+/// A chain that keeps missing slots has nearly this many blocks pending although it has room.
+const MIN_BACKLOG_BLOCKS: f64 = 3.0;
 /// A sender may have this many blocks of service pending.
 const SENDER_WINDOW_BLOCKS: u64 = 3;
 /// The same for the pool, for a sender who has sent much and for one who has sent nothing.
@@ -121,6 +123,8 @@ pub(crate) struct AdmissionControl {
     elapsed_slots: u64,
     /// The extra slots that a transaction needs for its way to a leader.
     path_slots: u64,
+    /// The same because blocks usually miss slots.
+    pace_slots: u64,
     meter: BacklogMeter,
     senders: HashMap<Name, Window>,
     pool: Window,
@@ -156,7 +160,7 @@ impl AdmissionControl {
     /// Returns whether a pending transaction with `first_slot` is overdue. Leaders give those a
     /// share in the order of arrival.
     pub fn is_overdue(&self, first_slot: u64) -> bool {
-        first_slot + OVERDUE_SLOT_COUNT + self.path_slots <= self.final_slot
+        first_slot + OVERDUE_SLOT_COUNT + self.path_slots + self.pace_slots <= self.final_slot
     }
 
     fn compute_sender_limit(&self, window: &Window) -> u64 {
@@ -305,18 +309,19 @@ impl AdmissionControl {
                 .filter(|entry| !entry.is_rejected && self.is_overdue(entry.first_slot)),
         );
         let backlog = (self.meter).measure_backlog(block, drained.len(), self.elapsed_slots);
-        let max_blocks = MAX_BACKLOG_BLOCKS + self.path_slots;
-        let is_overloaded = backlog.is_queue && backlog.excess_blocks > max_blocks as f64;
-        let excused_count = (backlog.deficit_slots * self.pool.count_per_block as f64) as u64;
+        let max_blocks = (MAX_BACKLOG_SLOTS / backlog.usual_slots).max(MIN_BACKLOG_BLOCKS)
+            + self.path_slots as f64;
+        let is_overloaded = backlog.is_queue && backlog.excess_blocks > max_blocks;
+        let excused_count = (backlog.deficit_blocks * self.pool.count_per_block as f64) as u64;
 
         let mut overdue_sender_count = 0;
         for (sender, summary) in self.summarize_senders(block) {
             let is_starved = summary.max_wait_slots as f64
-                >= max_blocks as f64 + backlog.deficit_slots
+                >= (max_blocks + backlog.deficit_blocks) * backlog.usual_slots
                 && summary.overdue_count.saturating_sub(excused_count)
                     > MIN_SENDER_WINDOWS
                         .1
-                        .max(max_blocks * summary.included_count);
+                        .max(max_blocks as u64 * summary.included_count);
             let has_window = self.senders.contains_key(&sender);
             let is_late = summary.overdue_count > 0
                 && (is_overloaded || is_starved || has_window || self.pool.remaining_blocks > 0);
@@ -347,6 +352,7 @@ impl AdmissionControl {
         self.transit_count = (block.transit_count.min(block.timely_fuels.len() as u64))
             .min(MAX_TRANSIT_BLOCKS * self.pool_block_count);
         self.reserve_count = self.pool_block_count / 4;
+        self.pace_slots = ((backlog.usual_slots - 1.0) * OVERDUE_SLOT_COUNT as f64) as u64;
         if overdue_count > 0 || self.has_windows() {
             let pool_limit = (self.pool.remaining_blocks > 0).then(|| self.compute_pool_limit(0));
             tracing::debug!(

@@ -9,9 +9,10 @@ use super::{BlockSummary, DRAIN_BLOCK_COUNT};
 const HISTORY_BLOCK_COUNT: usize = 16;
 /// A larger block shows the capacity for this many blocks, also before it is usual.
 const RECENT_BLOCK_COUNT: usize = 4;
-/// What remains of a deficit after each block, so that a lasting loss is not excused for ever.
+/// This many of the longest intervals in the history count as pauses, not as the chain's pace.
+const PAUSE_COUNT: usize = 3;
+/// What remains of a deficit after each slot, so that a lasting loss is not excused for ever.
 const DEFICIT_DECAY: f64 = 31.0 / 32.0;
-
 /// What the backlog grows beyond this and one block for each slot counts one block later. A block that
 /// becomes final late has an old slot, so only its child shows the pause.
 const MAX_GROWTH_BLOCKS: u64 = 1;
@@ -19,15 +20,17 @@ const MAX_GROWTH_BLOCKS: u64 = 1;
 /// What a final block has left.
 #[derive(Debug)]
 pub(super) struct Backlog {
-    /// Its size in blocks, without the part that `deficit_slots` explain.
+    /// Its size in blocks, without the part that `deficit_blocks` explain.
     pub excess_blocks: f64,
     /// The usual blocks that missed slots and small blocks have lost, and larger ones have not made up.
-    pub deficit_slots: f64,
+    pub deficit_blocks: f64,
     /// Whether this block and its parent both took overdue transactions. Otherwise the backlog is
     /// too young to judge, or it waits for something other than room.
     pub is_queue: bool,
     /// The pool's part of the recent blocks.
     pub share: f64,
+    /// The slots that a block usually takes.
+    pub usual_slots: f64,
 }
 
 /// The fuel of the whole chain or of one pool in the last final blocks.
@@ -35,18 +38,20 @@ pub(super) struct Backlog {
 struct Throughput {
     /// The latest is first.
     fuels: VecDeque<f64>,
-    deficit_slots: f64,
+    deficit_blocks: f64,
 }
 
 impl Throughput {
-    /// Takes the `fuel` of a block that is `slot_count` slots after its parent.
-    fn record_block(&mut self, fuel: f64, slot_count: u64) {
+    /// Takes the `fuel` of a block that is `slot_count` slots after its parent, where `usual_slots` are usual.
+    fn record_block(&mut self, fuel: f64, slot_count: f64, usual_slots: f64) {
         let relative_size = match self.get_usual_fuel() {
             0.0 => 1.0,
             usual_fuel => fuel / usual_fuel,
         };
-        self.deficit_slots =
-            (self.deficit_slots * DEFICIT_DECAY + slot_count as f64 - relative_size).max(0.0);
+        self.deficit_blocks = (self.deficit_blocks * DEFICIT_DECAY.powf(slot_count)
+            + slot_count / usual_slots
+            - relative_size)
+            .max(0.0);
         self.fuels.push_front(fuel);
         self.fuels.truncate(HISTORY_BLOCK_COUNT);
     }
@@ -67,6 +72,8 @@ impl Throughput {
 pub(super) struct BacklogMeter {
     chain: Throughput,
     pool: Throughput,
+    /// The slots that the last blocks have missed, the latest first.
+    missed_counts: VecDeque<u64>,
     /// That of the pool's transactions in the last block that had any.
     mean_fuel: f64,
     was_draining: bool,
@@ -82,9 +89,12 @@ impl BacklogMeter {
         drained_count: usize,
         slot_count: u64,
     ) -> Backlog {
+        let usual_slots = self.record_interval(slot_count);
         let included_fuel = block.inclusions.iter().map(|entry| entry.fuel as f64).sum();
-        self.chain.record_block(block.total_fuel as f64, slot_count);
-        self.pool.record_block(included_fuel, slot_count);
+        self.chain
+            .record_block(block.total_fuel as f64, slot_count as f64, usual_slots);
+        self.pool
+            .record_block(included_fuel, slot_count as f64, usual_slots);
         if !block.inclusions.is_empty() {
             self.mean_fuel = included_fuel / block.inclusions.len() as f64;
         }
@@ -98,11 +108,11 @@ impl BacklogMeter {
         let pending_fuel = timely_fuel + overdue_fuel * draining_share;
 
         // A small block that has left nothing has only lacked traffic.
-        let max_deficit_slots = (timely_fuel + overdue_fuel) / self.pool.get_usual_fuel().max(1.0);
+        let max_deficit_blocks = (timely_fuel + overdue_fuel) / self.pool.get_usual_fuel().max(1.0);
         for throughput in [&mut self.chain, &mut self.pool] {
-            throughput.deficit_slots = throughput.deficit_slots.min(max_deficit_slots);
+            throughput.deficit_blocks = throughput.deficit_blocks.min(max_deficit_blocks);
         }
-        let deficit_slots = self.chain.deficit_slots.max(self.pool.deficit_slots);
+        let deficit_blocks = self.chain.deficit_blocks.max(self.pool.deficit_blocks);
         let is_draining = draining_count >= block.inclusions.len().max(1);
         let share = self.pool.iter_recent_fuels().sum::<f64>()
             / self.chain.iter_recent_fuels().sum::<f64>().max(1.0);
@@ -111,10 +121,22 @@ impl BacklogMeter {
         let max_fuel = previous_fuel + (slot_count + MAX_GROWTH_BLOCKS) as f64 * capacity;
         Backlog {
             share,
-            excess_blocks: pending_fuel.min(max_fuel) / capacity - deficit_slots,
-            deficit_slots,
+            usual_slots,
+            excess_blocks: pending_fuel.min(max_fuel) / capacity - deficit_blocks,
+            deficit_blocks,
             is_queue: std::mem::replace(&mut self.was_draining, is_draining) && is_draining,
         }
+    }
+
+    /// Takes the slots since the previous block, and returns the usual number. A chain that keeps
+    /// missing slots will not make them up, so they are no deficit.
+    fn record_interval(&mut self, slot_count: u64) -> f64 {
+        self.missed_counts.push_front(slot_count.saturating_sub(1));
+        self.missed_counts.truncate(HISTORY_BLOCK_COUNT);
+        let mut counts = Vec::from_iter(self.missed_counts.iter().copied());
+        counts.sort_unstable();
+        let missed_count: u64 = counts.into_iter().rev().skip(PAUSE_COUNT).sum();
+        1.0 + missed_count as f64 / (HISTORY_BLOCK_COUNT - PAUSE_COUNT) as f64
     }
 
     /// Returns the pool's fuel that a block is known to have room for. Its `share` of small blocks

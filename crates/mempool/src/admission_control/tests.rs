@@ -492,3 +492,30 @@ fn block_that_becomes_final_late_is_no_overload() {
     model.run_slots(30, 50, sample_zipf);
     assert_eq!(model.count_refusals(), 0);
 }
+
+/// Returns the refusals and the longest wait, while the blocks take `slot_counts` in turn and are
+/// offered `load_percent` of what they hold.
+fn run_slow_chain(slot_counts: &[usize], load_percent: usize) -> (usize, u64) {
+    let mut model = Model::new();
+    let slot_percent = |percent| percent * slot_counts.len() / slot_counts.iter().sum::<usize>();
+    for (block_count, percent) in [(16, 20), (60, load_percent), (30, 0)] {
+        for slot_count in slot_counts.iter().cycle().take(block_count) {
+            (0..*slot_count).for_each(|_| model.offer_slot(slot_percent(percent), sample_zipf));
+            model.finalize_block();
+        }
+    }
+    assert!(model.pending.is_empty());
+    model.summarize_records(0..u64::MAX, 0..u32::MAX)
+}
+
+#[test]
+fn chain_that_keeps_missing_slots_refuses_only_an_overload() {
+    for (slot_counts, max_expected_wait) in [(&[1, 2][..], 12), (&[2], 14), (&[2, 3, 4], 21)] {
+        assert_eq!(run_slow_chain(slot_counts, 90).0, 0, "{slot_counts:?}");
+        let max_waits = [120, 200].map(|percent| run_slow_chain(slot_counts, percent).1);
+        assert!(
+            max_waits.iter().all(|wait| *wait <= max_expected_wait),
+            "{max_waits:?} for {slot_counts:?}"
+        );
+    }
+}
