@@ -139,10 +139,12 @@ impl BacklogMeter {
         1.0 + missed_count as f64 / (HISTORY_BLOCK_COUNT - PAUSE_COUNT) as f64
     }
 
-    /// Returns the pool's fuel that a block is known to have room for. Its `share` of small blocks
-    /// counts as that share of a usual one, since its load may have moved here from another node.
+    /// Returns the pool's fuel that a block is known to have room for. The pool's own peak would
+    /// overstate that, since leaders differ in what they take from it, and its history would
+    /// understate it after players have moved here. So its `share` of the chain's counts.
     fn estimate_capacity(&self, share: f64) -> f64 {
-        let usual_fuel = (share * self.chain.get_usual_fuel()).max(self.pool.get_usual_fuel());
-        self.pool.iter_recent_fuels().fold(usual_fuel, f64::max)
+        let chain_fuel =
+            (self.chain.iter_recent_fuels()).fold(self.chain.get_usual_fuel(), f64::max);
+        (share * chain_fuel).max(self.pool.get_usual_fuel())
     }
 }

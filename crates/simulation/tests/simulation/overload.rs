@@ -4,23 +4,23 @@ use meterchain_simulation::{Fault, Scenario, Topology};
 
 use crate::run_checked;
 
-/// A block has time for 560 calls. The producer and the follower each get half of the load.
+/// A block has time for 560 calls. Four producers and a follower get equal parts of the load.
 #[test]
 fn calls_accepted_at_twice_the_capacity_are_final_within_5_s_whatever_the_clock_shows() {
-    const DURATION_MS: u64 = 15_000;
+    const DURATION_MS: u64 = 12_000;
     let mut scenario = Scenario {
         follower_count: 1,
         transfers_per_second: 2_240,
         transfer_bytes: 8,
         transaction_time_us: 800,
-        ..Scenario::new(1, 1, DURATION_MS)
+        ..Scenario::new(1, 4, DURATION_MS)
     };
-    scenario.add_fault(0, DURATION_MS, [0], Fault::FixedDelay { delay_ms: 1 });
-    scenario.add_fault(0, DURATION_MS, [1], Fault::ClockJump { offset_ms: 60_000 });
+    scenario.add_fault(0, DURATION_MS, 0..4, Fault::FixedDelay { delay_ms: 1 });
+    scenario.add_fault(0, DURATION_MS, [4], Fault::ClockJump { offset_ms: 60_000 });
     let report = run_checked(&scenario);
     let latency_ms = report.get_latency_ms(100);
     assert!(latency_ms <= 5_000, "{latency_ms} ms");
-    let counts = &report.entry_counts[8..28];
+    let counts = &report.entry_counts[8..24];
     assert!(counts.iter().all(|count| *count >= 504), "{counts:?}");
 }
 
