@@ -25,6 +25,7 @@ fn main() {
     let chain = TestChain::new(&genesis);
     let candidates = Vec::from_iter((0..SENDER_COUNT).map(|index| Candidate {
         is_overdue: false,
+        first_slot: 0,
         transaction: chain.sign_roll(&format!("player{index}")),
         holder: format!("p{}", index / 50 % 21).parse().unwrap(),
     }));

@@ -186,6 +186,7 @@ impl Mempool {
     pub fn create_candidate(&self, transaction: SignedTransaction, holder: Name) -> Candidate {
         Candidate {
             is_overdue: false,
+            first_slot: 0,
             transaction,
             holder,
         }

@@ -38,6 +38,8 @@ pub struct Selected {
     pub transaction: SignedTransaction,
     /// Whether so many blocks have passed it over that its age should count before its sender's usage.
     pub is_overdue: bool,
+    /// The first slot whose block could have held it.
+    pub first_slot: u64,
 }
 
 /// One traversal of a lane. It returns each entry at most once, later arrivals included, and gives
@@ -190,6 +192,7 @@ impl Cursor {
         SignedTransaction::prefetch_all(selected.iter().map(|entry| &entry.transaction));
         let create_selected = |entry: &Entry| Selected {
             transaction: entry.transaction.clone(),
+            first_slot: entry.first_slot,
             is_overdue: self.is_overdue(pool, entry),
         };
         selected.into_iter().map(create_selected).collect()

@@ -311,4 +311,13 @@ pub enum ForwardMessage {
         /// The encoded `Vec<SignedTransaction>`.
         transactions: Vec<u8>,
     } = 3,
+    /// Like `Overdue`, with their age, by which the leader orders those of all producers.
+    OverdueSince {
+        /// The round whose block should hold the transactions.
+        round: Round,
+        /// The first slot whose block could have held them.
+        first_slot: u64,
+        /// The encoded `Vec<SignedTransaction>`.
+        transactions: Vec<u8>,
+    } = 4,
 }

@@ -86,8 +86,8 @@ impl Backlogs {
                 false => backlog.overdue_index?,
             };
             let priority = match Some(arrival_index) <= backlog.overdue_index {
-                true => item.overdue_rank,
-                false => u64::MAX - items.get_flow_length(flow) as u64,
+                true => (item.candidate.first_slot, item.overdue_rank),
+                false => (u64::MAX, u64::MAX - items.get_flow_length(flow) as u64),
             };
             (arrival_index <= last_index).then_some(Claim {
                 flow,
@@ -115,7 +115,7 @@ impl Backlogs {
 struct Claim {
     flow: FlowId,
     /// The lowest goes first.
-    priority: u64,
+    priority: (u64, u64),
     /// Items with a higher arrival index stay in the fair order.
     last_index: u64,
     /// Items up to this arrival index are cheap and overdue.

@@ -20,6 +20,8 @@ pub struct Candidate {
     pub holder: Name,
     /// Whether its holder has had it for several blocks.
     pub is_overdue: bool,
+    /// If so, the first slot whose block could have held it, or 0 if no holder tells that.
+    pub first_slot: u64,
 }
 
 pub(super) struct Item {

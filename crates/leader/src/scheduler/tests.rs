@@ -61,6 +61,7 @@ impl Leader {
                 transaction: self.chain.sign_transaction(call),
                 holder: Name::SYSTEM,
                 is_overdue,
+                first_slot: 0,
             }
         };
         (self.scheduler).push_candidates(players.into_iter().map(create_candidate));
@@ -255,6 +256,7 @@ fn heavy_commit_that_an_upgrade_holds_back_does_not_suspend_its_sender() {
             transaction: transaction.clone(),
             holder: Name::SYSTEM,
             is_overdue: false,
+            first_slot: 0,
         }]);
         while let Some(batch) = scheduler.take_batch(&ROOM) {
             let executed =

@@ -119,18 +119,30 @@ impl Forwarder {
     }
 
     fn handle_message(&self, peer: Name, bytes: &[u8]) {
-        let (round, bytes, is_overdue) = match decode_message(bytes) {
+        let (round, bytes, overdue_slot) = match decode_message(bytes) {
             Ok(ForwardMessage::Transactions {
                 round,
                 transactions,
-            }) => (round, transactions, false),
+            }) => (round, transactions, None),
             Ok(ForwardMessage::Overdue {
                 round,
                 transactions,
-            }) => (round, transactions, true),
+            }) => (round, transactions, Some(0)),
+            Ok(ForwardMessage::OverdueSince {
+                round,
+                first_slot,
+                transactions,
+            }) => (round, transactions, Some(first_slot)),
             Ok(ForwardMessage::Credit { .. }) => return,
             Err(error) => return debug!(%peer, %error, "dropped a malformed forwarding message"),
         };
-        (self.inbox).push_batch(peer, round, EncodedBatch { bytes, is_overdue });
+        (self.inbox).push_batch(
+            peer,
+            round,
+            EncodedBatch {
+                bytes,
+                overdue_slot,
+            },
+        );
     }
 }

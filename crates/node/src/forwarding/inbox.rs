@@ -16,7 +16,7 @@ use meterchain_types::{Name, SignedTransaction, TransactionId, decode};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::{BATCH_TRANSACTION_COUNT, OVERDUE_MESSAGE_VERSION};
+use super::{BATCH_TRANSACTION_COUNT, FIRST_SLOT_MESSAGE_VERSION, OVERDUE_MESSAGE_VERSION};
 use crate::peers::Mesh;
 use crate::wire::{ForwardMessage, Round};
 
@@ -79,7 +79,8 @@ impl Turn {
 pub(super) struct EncodedBatch {
     /// A `Vec<SignedTransaction>`.
     pub bytes: Vec<u8>,
-    pub is_overdue: bool,
+    /// Their first slot, if they are overdue.
+    pub overdue_slot: Option<u64>,
 }
 
 impl EncodedBatch {
@@ -318,6 +319,8 @@ impl Inbox {
         });
         let create_candidate = |selected: Selected| Candidate {
             is_overdue: selected.is_overdue,
+            first_slot: selected.first_slot
+                * u64::from(turn.protocol_version >= FIRST_SLOT_MESSAGE_VERSION),
             ..self.create_candidate(selected.transaction, turn.own_name)
         };
         transactions.map(create_candidate).collect()
@@ -330,7 +333,8 @@ impl Inbox {
             let transactions = (transactions.into_iter().take(BATCH_TRANSACTION_COUNT))
                 .filter(|transaction| !turn.excludes_transaction(&transaction.id()));
             candidates.extend(transactions.map(|transaction| Candidate {
-                is_overdue: batch.is_overdue,
+                is_overdue: batch.overdue_slot.is_some(),
+                first_slot: batch.overdue_slot.unwrap_or(0),
                 ..self.create_candidate(transaction, *holder)
             }));
         }
@@ -416,8 +420,15 @@ mod tests {
     }
 
     fn push_bytes(inbox: &Inbox, peer: &str, round: Round, bytes: Vec<u8>) {
-        let is_overdue = false;
-        inbox.push_batch(parse_name(peer), round, EncodedBatch { bytes, is_overdue });
+        let overdue_slot = None;
+        inbox.push_batch(
+            parse_name(peer),
+            round,
+            EncodedBatch {
+                bytes,
+                overdue_slot,
+            },
+        );
     }
 
     fn take_transactions(inbox: &Inbox) -> Vec<SignedTransaction> {

@@ -25,3 +25,5 @@ const MAX_BATCH_BYTES: usize = 64 << 10;
 /// The first protocol version on which no producer runs 0.4.0, which needs `Credit` messages and
 /// cannot decode `Overdue` ones.
 const OVERDUE_MESSAGE_VERSION: u32 = 5;
+/// The same for 0.5.0, which cannot decode `OverdueSince`. Before it, all first slots count as 0.
+const FIRST_SLOT_MESSAGE_VERSION: u32 = 6;

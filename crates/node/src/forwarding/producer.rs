@@ -1,5 +1,6 @@
 //! Sends a producer's pending transactions to the upcoming leaders.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meterchain_consensus::Channel;
@@ -11,7 +12,9 @@ use tracing::debug;
 use super::assignments::Assignments;
 use super::offers::HeavyQuota;
 use super::route::{Router, Turn};
-use super::{BATCH_TRANSACTION_COUNT, MAX_BATCH_BYTES, OVERDUE_MESSAGE_VERSION};
+use super::{
+    BATCH_TRANSACTION_COUNT, FIRST_SLOT_MESSAGE_VERSION, MAX_BATCH_BYTES, OVERDUE_MESSAGE_VERSION,
+};
 use crate::peers::Mesh;
 use crate::progress::Progress;
 use crate::stream::StreamFeedback;
@@ -78,14 +81,20 @@ impl LeaderSender {
                 &mut self.heavy_quota,
             )
         {
-            let marks_overdue = progress.epoch.protocol_version >= OVERDUE_MESSAGE_VERSION;
-            let mut groups = [Vec::new(), Vec::new()];
+            let version = progress.epoch.protocol_version;
+            let (mut overdue_groups, mut others) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
             for selected in batch {
-                groups[usize::from(!(marks_overdue && selected.is_overdue))]
-                    .push(selected.transaction);
+                let slot = selected.first_slot * u64::from(version >= FIRST_SLOT_MESSAGE_VERSION);
+                match selected.is_overdue && version >= OVERDUE_MESSAGE_VERSION {
+                    true => overdue_groups.entry(slot).or_default(),
+                    false => &mut others,
+                }
+                .push(selected.transaction);
             }
-            self.send_transactions(backlog_turn, &groups[0], true);
-            self.send_transactions(backlog_turn, &groups[1], false);
+            for (slot, transactions) in overdue_groups {
+                self.send_transactions(backlog_turn, &transactions, Some(slot));
+            }
+            self.send_transactions(backlog_turn, &others, None);
             has_sent = true;
         }
 
@@ -94,22 +103,33 @@ impl LeaderSender {
         let next_turn = (route.new_index > 0).then_some(new_turn);
         for turn in [open_turn].into_iter().chain(next_turn) {
             if turn.leader != own_name {
-                self.send_transactions(turn, &transactions, false);
+                self.send_transactions(turn, &transactions, None);
                 has_sent |= !transactions.is_empty();
             }
         }
         has_sent
     }
 
-    fn send_transactions(&self, turn: Turn, transactions: &[SignedTransaction], is_overdue: bool) {
+    /// `overdue_slot` is the first slot of `transactions` if they are overdue, or 0 to omit it.
+    fn send_transactions(
+        &self,
+        turn: Turn,
+        transactions: &[SignedTransaction],
+        overdue_slot: Option<u64>,
+    ) {
         for batch in split_batches(transactions) {
             let (round, transactions) = (turn.round, encode(&batch));
-            let message = match is_overdue {
-                true => ForwardMessage::Overdue {
+            let message = match overdue_slot {
+                Some(0) => ForwardMessage::Overdue {
                     round,
                     transactions,
                 },
-                false => ForwardMessage::Transactions {
+                Some(first_slot) => ForwardMessage::OverdueSince {
+                    round,
+                    first_slot,
+                    transactions,
+                },
+                None => ForwardMessage::Transactions {
                     round,
                     transactions,
                 },
