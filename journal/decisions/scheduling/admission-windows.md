@@ -1,6 +1,6 @@
 # Refusing overload with windows
 
-> [A horizon](admission-horizon.md) was built to replace the windows, and was worse where the processors are the limit.
+> [A horizon](admission-horizon.md) was built to replace the windows, and was worse where the processors are the limit. [The backlog in blocks](backlog-in-blocks.md) now decides when they start.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # A transaction is late sooner the more the arrivals exceed the usual blocks
 
+> Superseded by [the backlog in blocks](backlog-in-blocks.md).
+
 ## Problem
 
 [In four regions](../../measurements/early-votes-in-four-regions.md), nodes refused up to 1.2% of a load that the chain could carry. A refusal counts as infinitely slow, so that alone lost the 99th percentile.

@@ -519,3 +519,18 @@ fn chain_that_keeps_missing_slots_refuses_only_an_overload() {
         );
     }
 }
+
+/// Blocks take 100 of their calls, and each of them may keep two pending.
+#[test]
+#[should_panic(expected = "known issue: dear calls of many senders wait")]
+fn known_issue_wait_for_dear_calls_does_not_grow_with_their_senders() {
+    let mut model = Model::new();
+    (model.slow_indexes, model.slow_count) = (0..2_000, 100);
+    model.run_slots(60, 10, |rng| sample_uniform(rng) % 2_000);
+    model.run_slots(60, 0, sample_uniform);
+    let (_, max_wait) = model.summarize_records(0..u64::MAX, 0..u32::MAX);
+    assert!(
+        max_wait <= 10,
+        "known issue: dear calls of many senders wait for {max_wait} slots"
+    );
+}
