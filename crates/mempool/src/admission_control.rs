@@ -314,8 +314,20 @@ impl AdmissionControl {
         let is_overloaded = backlog.is_queue && backlog.excess_blocks > max_blocks;
         let excused_count = (backlog.deficit_blocks * self.pool.count_per_block as f64) as u64;
 
-        let mut overdue_sender_count = 0;
-        for (sender, summary) in self.summarize_senders(block) {
+        let summaries = self.summarize_senders(block);
+        let overdue_sender_count = (summaries.values())
+            .filter(|summary| summary.overdue_count > 0)
+            .count();
+        // If the block has passed nobody over, many senders wait for slow links and not for room.
+        let is_in_transit = block.transit_count
+            >= (overdue_count + block.timely_fuels.len()) as u64
+            && overdue_sender_count >= MIN_OVERDUE_SENDER_COUNT
+            && !is_overloaded
+            && self.pool.remaining_blocks == 0;
+        if is_in_transit {
+            self.senders.clear();
+        }
+        for (sender, summary) in summaries.into_iter().filter(|_| !is_in_transit) {
             let is_starved = summary.max_wait_slots as f64
                 >= (max_blocks + backlog.deficit_blocks) * backlog.usual_slots
                 && summary.overdue_count.saturating_sub(excused_count)
@@ -331,7 +343,6 @@ impl AdmissionControl {
                 let count = (summary.timely_count).max(summary.included_count / 2);
                 window.record_block(count, is_late);
             }
-            overdue_sender_count += usize::from(summary.overdue_count > 0);
         }
         self.senders.retain(|_, window| window.remaining_blocks > 0);
 

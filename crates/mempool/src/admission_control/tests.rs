@@ -534,3 +534,25 @@ fn known_issue_wait_for_dear_calls_does_not_grow_with_their_senders() {
         "known issue: dear calls of many senders wait for {max_wait} slots"
     );
 }
+
+/// On slow links, a block lacks the last seconds' calls, and some blocks have none.
+#[test]
+fn calls_in_transit_start_no_window() {
+    let mut control = AdmissionControl::new(0);
+    let leftovers = Vec::from_iter((0..1_000).map(|index| Leftover {
+        sender: format!("player{}", index % 20).parse().unwrap(),
+        first_slot: 1,
+        expected_fuel: None,
+    }));
+    for (slot, transit_count) in (1..10).map(|slot| (slot, 1_000)).chain([(10, 0)]) {
+        control.advance_slot(slot);
+        control.update_windows(&BlockSummary {
+            total_fuel: 0,
+            inclusions: &[],
+            overdue: &leftovers,
+            timely_fuels: &[],
+            transit_count,
+        });
+        assert_eq!(control.has_windows(), transit_count == 0, "slot={slot}");
+    }
+}

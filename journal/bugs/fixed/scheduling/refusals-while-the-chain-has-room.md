@@ -6,6 +6,8 @@
 
 **Fix.** The pool's capacity is its current share of the chain's usual block, and what missed slots and small blocks have lost is [subtracted from the backlog](../../../decisions/scheduling/backlog-in-blocks.md).
 The first version still refused after a block that became final 2.6 s late, because that block's slot showed no pause. Sudden growth now counts one block later.
+A reviewing model then found that it refused a sixth of a light load on links of 450 ms. One nearly empty block made the busiest senders look starved, and their windows then sustained themselves.
+A block that passes nobody over while many senders wait now ends those windows (`calls_in_transit_start_no_window`). With fewer than 16 such senders it does not.
 
 **Cost.** A real overload is refused about a second later, and a sender whose calls no block takes after six blocks instead of three.
 
