@@ -556,3 +556,21 @@ fn calls_in_transit_start_no_window() {
         assert_eq!(control.has_windows(), transit_count == 0, "slot={slot}");
     }
 }
+
+/// Every call needs seven slots, and every second block takes all that have arrived.
+#[test]
+#[should_panic(expected = "known issue: slow links start a window")]
+fn known_issue_calls_of_one_sender_in_transit_start_no_window() {
+    let mut model = Model::new();
+    model.block_capacity = 0;
+    model.run_slots(7, 5, |_| 0);
+    for index in 0..20 {
+        model.block_capacity = [200, 0][index % 2];
+        model.run_slots(1, 5, |_| 0);
+    }
+    assert_eq!(
+        model.count_refusals(),
+        0,
+        "known issue: slow links start a window"
+    );
+}
