@@ -1,6 +1,5 @@
 //! Builds a block: executes transactions and records their inputs.
 
-mod disk_reads;
 mod scheduled_calls;
 mod tickets;
 
@@ -62,7 +61,6 @@ struct RecordedBatch {
     stopped_runs: StoppedRuns,
     /// Present if the batch is the due scheduled call.
     scheduled_run: Option<ScheduledRun>,
-    is_disk_saturated: bool,
     kind: RunKind,
 }
 
@@ -89,7 +87,6 @@ impl Batch for RecordedBatch {
     fn get_disk_policy(&self) -> DiskPolicy {
         match self.trial.may_wait_for_disk {
             true => DiskPolicy::Wait,
-            false if self.is_disk_saturated => DiskPolicy::Skip,
             false => DiskPolicy::Fail,
         }
     }
@@ -261,8 +258,6 @@ pub struct BlockBuilder {
     recorder_config: RecorderConfig,
     slow_contracts: Arc<BTreeSet<Name>>,
     are_limited_contracts_slow: bool,
-    /// See [`Self::set_disk_saturated`].
-    is_disk_saturated: bool,
     is_view_nullified: ViewCheck,
     /// The transactions that may use unshared native code; see [`crate::stopped_runs`].
     native_code_transaction_ids: Arc<BTreeSet<TransactionId>>,
@@ -316,7 +311,6 @@ impl BlockBuilder {
             entries: Vec::with_capacity(parent.history.latest_id_count),
             slow_contracts: Arc::default(),
             are_limited_contracts_slow: false,
-            is_disk_saturated: false,
             is_view_nullified: Arc::new(|| false),
             scheduled_run: None,
             is_full: false,
@@ -393,7 +387,21 @@ impl BlockBuilder {
         let mut runs: Vec<RunReport> = Vec::with_capacity(transactions.len());
         let first_index = self.entries.len();
         let mut remaining: &[_] = &[];
-        let batch = self.create_batch(transactions, trial);
+        self.recorder_config.sample_time();
+        let batch = RecordedBatch {
+            transactions: transactions.into(),
+            draw_prefixes: transactions.iter().map(|_| Default::default()).collect(),
+            config: self.recorder_config.clone(),
+            trial,
+            slow_contracts: Arc::clone(&self.slow_contracts),
+            are_limited_contracts_slow: self.are_limited_contracts_slow,
+            is_view_nullified: Arc::clone(&self.is_view_nullified),
+            native_code_transaction_ids: Arc::clone(&self.native_code_transaction_ids),
+            checked_abis: self.checked_abis.clone(),
+            stopped_runs: self.block.shared.chain.stopped_runs.clone(),
+            scheduled_run: self.scheduled_run,
+            kind: RunKind::First,
+        };
         let mut executor = Executor::new(&self.block.shared, batch);
         let mut end_index = None;
         for (index, transaction) in transactions.iter().enumerate() {
@@ -481,29 +489,6 @@ impl BlockBuilder {
             remaining,
             usage: self.get_usage(),
         })
-    }
-
-    fn create_batch(
-        &mut self,
-        transactions: &[SignedTransaction],
-        trial: TrialLimit,
-    ) -> RecordedBatch {
-        self.recorder_config.sample_time();
-        RecordedBatch {
-            transactions: transactions.into(),
-            draw_prefixes: transactions.iter().map(|_| Default::default()).collect(),
-            config: self.recorder_config.clone(),
-            trial,
-            slow_contracts: Arc::clone(&self.slow_contracts),
-            are_limited_contracts_slow: self.are_limited_contracts_slow,
-            is_view_nullified: Arc::clone(&self.is_view_nullified),
-            native_code_transaction_ids: Arc::clone(&self.native_code_transaction_ids),
-            checked_abis: self.checked_abis.clone(),
-            stopped_runs: self.block.shared.chain.stopped_runs.clone(),
-            scheduled_run: self.scheduled_run,
-            is_disk_saturated: self.is_disk_saturated,
-            kind: RunKind::First,
-        }
     }
 
     fn is_known_excess_rejection(&self, id: TransactionId) -> bool {

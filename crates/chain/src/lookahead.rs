@@ -8,15 +8,12 @@
 //! discarded runs therefore get only as much real time as the reads that they can save.
 
 use std::cell::Cell;
-use std::sync::Arc;
 
-use meterchain_metering::{AbandonReason, RunCost, RunKind};
-use meterchain_platform::replace_disk_policy;
+use meterchain_metering::{RunCost, RunKind};
 use meterchain_state::{PrefetchingReader, get_disk_wait_count};
 
-use crate::batch::{Attempt, Batch};
+use crate::batch::Batch;
 use crate::block_state::{BlockState, BlockWrites};
-use crate::key_prediction::KeyPredictor;
 use crate::open_block::SharedBlock;
 use crate::transaction_state::TransactionState;
 
@@ -30,15 +27,13 @@ const NS_PER_READ: u64 = 500_000;
 const NS_PER_STARTED_READ: u64 = 20_000;
 /// One of them takes at most this long.
 pub(crate) const MAX_DRY_RUN_NS: u64 = 8_000_000;
-/// A run with a page miss starts at most this many of its reads at once.
-pub(crate) const MAX_STARTED_READ_COUNT: u64 = 32;
 /// What a run counts in addition to its fuel.
 const RUN_OVERHEAD_FUEL: u64 = 100_000;
 /// A leader may end its batch early, so the reads of more distant transactions could be in vain.
 const MAX_DISTANCE: usize = 256;
-/// A transaction that missed a page can need the pages below it next. At most this many run again for
-/// each one that is executed.
-const REPEATS_PER_TRANSACTION: usize = 8;
+/// A transaction that missed a page can need the pages below it next. It runs again at most once
+/// while this many others are executed.
+const MIN_REPEAT_DISTANCE: usize = 32;
 /// A run that has waited this often is restarted after a discarded run has started its other reads.
 const MAX_WAITS_PER_RUN: u64 = 4;
 
@@ -49,7 +44,6 @@ pub(crate) struct DryRun<'a, B> {
     parent: PrefetchingReader<'a>,
     /// The block's own table would remember the entries that the view leaves out.
     writes: BlockWrites,
-    predictor: Arc<KeyPredictor>,
 }
 
 impl<'a, B: Batch> DryRun<'a, B> {
@@ -59,23 +53,7 @@ impl<'a, B: Batch> DryRun<'a, B> {
             batch: batch.with_kind(RunKind::Dry),
             parent: PrefetchingReader::new(&block.parent.state),
             writes: BlockWrites::new(0),
-            predictor: block.chain.key_predictor.lock().clone(),
         }
-    }
-
-    /// Starts the reads of up to `max_count` keys that transaction `index` is predicted to access, and
-    /// returns their number. A run would end at its sender's account, and so start only that read.
-    fn start_predicted_reads(&self, index: usize, max_count: u64) -> u64 {
-        let keys = self
-            .predictor
-            .predict_keys(self.batch.get_transaction(index));
-        let previous_policy = replace_disk_policy(self.batch.get_disk_policy());
-        for key in keys.take(max_count.try_into().unwrap_or(usize::MAX)) {
-            // The real run meets a fault again.
-            self.parent.prefetch_key(&key).ok();
-        }
-        replace_disk_policy(previous_policy);
-        self.parent.take_miss_count()
     }
 
     /// Runs transaction `index` until it has started about `max_read_count` reads. `is_cancelled`
@@ -86,7 +64,6 @@ impl<'a, B: Batch> DryRun<'a, B> {
         max_read_count: u64,
         is_cancelled: &dyn Fn(u64) -> bool,
     ) -> RunCost {
-        let predicted_count = self.start_predicted_reads(index, max_read_count);
         let view = BlockState::new(&self.parent, &self.writes);
         let read_count = Cell::new(0_u64);
         let count_reads = || {
@@ -96,16 +73,8 @@ impl<'a, B: Batch> DryRun<'a, B> {
         let should_stop = || count_reads() >= max_read_count || is_cancelled(read_count.get());
         let mut state = TransactionState::new(view, None);
         let attempt = (self.batch).check_and_run(index, self.block, &mut state, &should_stop);
-        // A scan beyond its first page ends the run instead.
-        let has_missed = matches!(
-            attempt,
-            Ok(Attempt {
-                result: Err(AbandonReason::PageMiss),
-                ..
-            })
-        );
         RunCost {
-            started_read_count: count_reads().max(predicted_count).max(has_missed.into()),
+            started_read_count: count_reads(),
             ..attempt.map_or(RunCost::default(), |attempt| attempt.cost)
         }
     }
@@ -166,10 +135,12 @@ impl Lookahead {
         self.allow_reads(self.count_new_waits());
         let mut indexes = Vec::from_iter(self.is_run_stalled().then_some(index));
         if index >= self.next_repeat_index {
-            indexes.extend((self.missed_indexes.drain(..)).filter(|missed| *missed >= index));
-            indexes.dedup();
-            self.next_repeat_index =
-                index.saturating_add(indexes.len().div_ceil(REPEATS_PER_TRANSACTION));
+            indexes.extend(
+                self.missed_indexes
+                    .drain(..)
+                    .filter(|missed| *missed > index),
+            );
+            self.next_repeat_index = index.saturating_add(MIN_REPEAT_DISTANCE);
         }
         let first_new_index = self.next_index.max(index.saturating_add(1));
         indexes.extend(first_new_index..batch.len().min(index.saturating_add(MAX_DISTANCE)));

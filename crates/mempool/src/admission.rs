@@ -2,7 +2,6 @@
 //!
 //! A passkey's signature costs as much as dozens of others, and anyone can forge one for free. Such
 //! transactions therefore have a task, queues and a CPU budget of their own, and delay only each other.
-//! So have the transactions whose senders' accounts are on disk.
 
 use std::collections::VecDeque;
 use std::num::NonZeroU8;
@@ -18,7 +17,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use crate::checks::CheckedBatch;
 use crate::cpu_budget::CpuBudget;
-use crate::disk_reads::{DiskAccess, MAX_READ_COUNT};
 use crate::{AdmissionResult, Mempool, Origin};
 
 /// Requests of up to this encoded size have their own queue, so bulk traffic cannot delay them.
@@ -30,8 +28,6 @@ const BATCH_SIZE: usize = 512;
 const TICK: Duration = Duration::from_millis(8);
 /// The passkeys' queues are this much smaller, so that a full one drains within about two seconds.
 const PASSKEY_QUEUE_DIVISOR: u32 = 16;
-/// The transactions that may wait for the disk in each queue, which drains within about three seconds at 3,000 IOPS.
-const MAX_COLD_COUNT: u32 = 2_048;
 
 /// The limits of the admission task.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, documented::DocumentedFields)]
@@ -55,29 +51,18 @@ impl Default for AdmissionConfig {
 struct Request {
     transactions: Vec<SignedTransaction>,
     origin: Origin,
-    reply: oneshot::Sender<Reply>,
-    queue_index: usize,
+    reply: oneshot::Sender<Vec<AdmissionResult>>,
     queue_space: OwnedSemaphorePermit,
 }
 
-struct Reply {
-    results: Vec<AdmissionResult>,
-    /// The transactions whose checks need the disk, and the indexes of their provisional results.
-    deferred: (Vec<SignedTransaction>, Vec<usize>),
-}
-
-impl From<Vec<AdmissionResult>> for Reply {
-    fn from(results: Vec<AdmissionResult>) -> Self {
-        let deferred = Default::default();
-        Self { results, deferred }
+impl Request {
+    fn get_queue_index(&self) -> usize {
+        select_queue_index(self.queue_space.num_permits())
     }
 }
 
-/// What one permit of a task's queue stands for.
-#[derive(Clone, Copy)]
-enum QueueUnit {
-    Byte,
-    Transaction,
+fn select_queue_index(byte_count: usize) -> usize {
+    usize::from(byte_count > SMALL_REQUEST_BYTES)
 }
 
 /// A handle to the admission tasks, which end when the last handle is dropped.
@@ -85,13 +70,11 @@ enum QueueUnit {
 pub struct Admission {
     ordinary: TaskHandle,
     passkeys: TaskHandle,
-    cold: TaskHandle,
 }
 
 impl Admission {
     /// Starts the tasks on dedicated threads of `context`. A backlog is checked on half as many
-    /// threads as `verifier` has, which execution does not share, and one of passkeys or of
-    /// cold senders on one thread.
+    /// threads as `verifier` has, which execution does not share, and one of passkeys on one thread.
     pub fn start(
         context: impl Spawner + Clock,
         mempool: Mempool,
@@ -100,41 +83,31 @@ impl Admission {
         config: AdmissionConfig,
     ) -> Self {
         let busy_percent = config.max_busy_percent.get();
-        let create_worker = |busy_percent| Worker {
-            mempool: mempool.clone(),
+        let passkey_worker = Worker {
+            mempool,
             core_count: 1,
             threads: WorkerPool::inline(),
             verifier: verifier.with_calling_thread(),
-            clocks: clocks.clone(),
-            budget: CpuBudget::new(busy_percent),
+            clocks,
+            budget: CpuBudget::new(busy_percent.div_ceil(2)),
             exempts_admitted: false,
-            cold_task: None,
             queues: Default::default(),
         };
-        let (max_bytes, passkey_worker) = (
-            config.max_queued_bytes,
-            create_worker(busy_percent.div_ceil(2)),
-        );
-        let passkey_limit = (max_bytes / PASSKEY_QUEUE_DIVISOR, QueueUnit::Byte);
-        let passkeys = TaskHandle::start(context.child("passkeys"), passkey_worker, passkey_limit);
-        let cold_limit = (MAX_COLD_COUNT, QueueUnit::Transaction);
-        let cold = TaskHandle::start(
-            context.child("cold"),
-            create_worker(busy_percent),
-            cold_limit,
-        );
         let worker = Worker {
+            mempool: passkey_worker.mempool.clone(),
             core_count: verifier.thread_count() as u64,
             // Without more threads, the task's own checks everything.
             threads: WorkerPool::new(verifier.thread_count() / 2).unwrap_or_default(),
+            verifier: verifier.with_calling_thread(),
+            clocks: passkey_worker.clocks.clone(),
+            budget: CpuBudget::new(busy_percent),
             exempts_admitted: true,
-            cold_task: Some(cold.clone()),
-            ..create_worker(busy_percent)
+            queues: Default::default(),
         };
+        let passkey_bytes = config.max_queued_bytes / PASSKEY_QUEUE_DIVISOR;
         Self {
-            ordinary: TaskHandle::start(context, worker, (max_bytes, QueueUnit::Byte)),
-            passkeys,
-            cold,
+            passkeys: TaskHandle::start(context.child("passkeys"), passkey_worker, passkey_bytes),
+            ordinary: TaskHandle::start(context, worker, config.max_queued_bytes),
         }
     }
 
@@ -147,33 +120,17 @@ impl Admission {
     ) -> Vec<AdmissionResult> {
         let has_passkey = |transaction: &SignedTransaction| transaction.count_passkeys() > 0;
         if !transactions.iter().any(has_passkey) {
-            return self.submit_ordinary(transactions, origin).await;
+            return self.ordinary.submit(transactions, origin).await;
         }
         let task_indexes = Vec::from_iter(transactions.iter().map(has_passkey).map(usize::from));
         let (passkeys, ordinary) = transactions.into_iter().partition(has_passkey);
-        let results = tokio::join!(biased; self.submit_ordinary(ordinary, origin), self.passkeys.submit(passkeys, origin));
-        let mut results = [results.0, results.1.results].map(Vec::into_iter);
+        let results = tokio::join!(biased; self.ordinary.submit(ordinary, origin), self.passkeys.submit(passkeys, origin));
+        let mut results = [results.0, results.1].map(Vec::into_iter);
         Vec::from_iter(
             task_indexes
                 .into_iter()
                 .filter_map(|index| results[index].next()),
         )
-    }
-
-    async fn submit_ordinary(
-        &self,
-        transactions: Vec<SignedTransaction>,
-        origin: Origin,
-    ) -> Vec<AdmissionResult> {
-        let Reply {
-            mut results,
-            deferred: (transactions, indexes),
-        } = self.ordinary.submit(transactions, origin).await;
-        let cold_results = self.cold.submit(transactions, origin).await.results;
-        for (index, result) in indexes.into_iter().zip(cold_results) {
-            results[index] = result;
-        }
-        results
     }
 }
 
@@ -181,18 +138,12 @@ impl Admission {
 struct TaskHandle {
     mempool: Mempool,
     requests: mpsc::UnboundedSender<Request>,
-    /// One permit for each `unit` that a queue can still take, of `capacity`.
+    /// One permit for each byte that a queue can still take.
     queue_space: [Arc<Semaphore>; 2],
-    capacity: u32,
-    unit: QueueUnit,
 }
 
 impl TaskHandle {
-    fn start(
-        context: impl Spawner + Clock,
-        worker: Worker,
-        (capacity, unit): (u32, QueueUnit),
-    ) -> Self {
+    fn start(context: impl Spawner + Clock, worker: Worker, max_queued_bytes: u32) -> Self {
         let (mempool, (requests, receiver)) = (worker.mempool.clone(), mpsc::unbounded_channel());
         context
             .dedicated()
@@ -200,29 +151,25 @@ impl TaskHandle {
         Self {
             mempool,
             requests,
-            queue_space: std::array::from_fn(|_| Arc::new(Semaphore::new(capacity as usize))),
-            capacity,
-            unit,
+            queue_space: std::array::from_fn(|_| {
+                Arc::new(Semaphore::new(max_queued_bytes as usize))
+            }),
         }
     }
 
-    /// Returns the units that wait in both queues.
-    fn count_queued_units(&self) -> usize {
-        (self.queue_space.iter())
-            .map(|space| self.capacity as usize - space.available_permits())
-            .sum()
-    }
-
-    async fn submit(&self, transactions: Vec<SignedTransaction>, origin: Origin) -> Reply {
+    async fn submit(
+        &self,
+        transactions: Vec<SignedTransaction>,
+        origin: Origin,
+    ) -> Vec<AdmissionResult> {
         let transaction_count = transactions.len();
         if transaction_count == 0 {
-            return Vec::new().into();
+            return Vec::new();
         }
-        let Some((queue_index, queue_space)) = self.reserve_queue_space(&transactions) else {
+        let Some(queue_space) = self.reserve_queue_space(&transactions) else {
             return self
                 .mempool
-                .refuse_unknown(&transactions, &Refusal::MempoolFull {})
-                .into();
+                .refuse_unknown(&transactions, &Refusal::MempoolFull {});
         };
         let (reply, results) = oneshot::channel();
         // A failed send drops `reply`, which the next line handles: the node is shutting down.
@@ -230,31 +177,25 @@ impl TaskHandle {
             transactions,
             origin,
             reply,
-            queue_index,
             queue_space,
         });
         results.await.unwrap_or_else(|_| {
-            vec![AdmissionResult::Refused(Refusal::NotReady {}); transaction_count].into()
+            vec![AdmissionResult::Refused(Refusal::NotReady {}); transaction_count]
         })
     }
 
     fn reserve_queue_space(
         &self,
         transactions: &[SignedTransaction],
-    ) -> Option<(usize, OwnedSemaphorePermit)> {
+    ) -> Option<OwnedSemaphorePermit> {
         let byte_count: usize = transactions
             .iter()
             .map(|transaction| transaction.as_bytes().len())
             .sum();
-        let queue_index = usize::from(byte_count > SMALL_REQUEST_BYTES);
-        let unit_count = match self.unit {
-            QueueUnit::Byte => byte_count,
-            // An empty queue takes a request of any length.
-            QueueUnit::Transaction => transactions.len().min(self.capacity as usize),
-        };
-        let semaphore = self.queue_space[queue_index].clone();
-        let permit = semaphore.try_acquire_many_owned(unit_count.try_into().ok()?);
-        Some((queue_index, permit.ok()?))
+        let semaphore = self.queue_space[select_queue_index(byte_count)].clone();
+        semaphore
+            .try_acquire_many_owned(byte_count.try_into().ok()?)
+            .ok()
     }
 }
 
@@ -267,8 +208,6 @@ struct Worker {
     budget: CpuBudget,
     /// Whether the time for admitted transactions is free, since admission control bounds them.
     exempts_admitted: bool,
-    /// Gets the transactions that need the disk. Without one, this task waits for it.
-    cold_task: Option<TaskHandle>,
     queues: [VecDeque<Request>; 2],
 }
 
@@ -344,7 +283,7 @@ impl Worker {
     }
 
     fn enqueue_request(&mut self, request: Request) {
-        self.queues[request.queue_index].push_back(request);
+        self.queues[request.get_queue_index()].push_back(request);
     }
 
     fn take_batch(&mut self) -> Vec<Request> {
@@ -364,21 +303,14 @@ impl Worker {
     fn start_checks(&self, threads: &WorkerPool, requests: Vec<Request>) -> Job<CheckedRequests> {
         let (mempool, verifier) = (self.mempool.clone(), self.verifier.clone());
         let wall_clock = self.clocks.wall.clone();
-        let disk_access =
-            self.cold_task
-                .as_ref()
-                .map_or(DiskAccess::Wait, |task| DiskAccess::Defer {
-                    read_count: MAX_READ_COUNT.saturating_sub(task.count_queued_units()),
-                });
         threads.spawn_job(move || {
             let (start_us, mut signature_us) = (wall_clock.now_us(), 0);
-            let checked =
-                mempool.check_batch(&list_transactions(&requests), disk_access, |transactions| {
-                    let start_us = wall_clock.now_us();
-                    let verdicts = verifier.verify(transactions);
-                    signature_us = wall_clock.now_us().saturating_sub(start_us);
-                    verdicts
-                });
+            let checked = mempool.check_batch(&list_transactions(&requests), |transactions| {
+                let start_us = wall_clock.now_us();
+                let verdicts = verifier.verify(transactions);
+                signature_us = wall_clock.now_us().saturating_sub(start_us);
+                verdicts
+            });
             let total_us = wall_clock.now_us().saturating_sub(start_us);
             CheckedRequests {
                 requests,
@@ -391,8 +323,7 @@ impl Worker {
 
     /// Returns the time to charge: that of the signature checks for each checking thread, and that of
     /// the others for each core.
-    fn answer_requests(&self, mut checks: CheckedRequests) -> u64 {
-        let deferred_ids = std::mem::take(&mut checks.checked.deferred_ids);
+    fn answer_requests(&self, checks: CheckedRequests) -> u64 {
         let batch = list_transactions(&checks.requests);
         let (results, inserted_count) = self.mempool.commit_batch(&batch, checks.checked);
         let exempt_count = if self.exempts_admitted {
@@ -404,12 +335,10 @@ impl Worker {
         let mut results = results.into_iter();
         for request in checks.requests {
             drop(request.queue_space);
-            let results = Vec::from_iter(results.by_ref().take(request.transactions.len()));
-            let deferred = (request.transactions.into_iter().zip(0..))
-                .filter(|(transaction, _)| deferred_ids.contains(&transaction.id()))
-                .unzip();
             // The caller may have disconnected; its transactions stay admitted.
-            let _ = request.reply.send(Reply { results, deferred });
+            let _ = request
+                .reply
+                .send(results.by_ref().take(request.transactions.len()).collect());
         }
         let busy_us = (checks.signature_us / self.threads.thread_count() as u64)
             .saturating_add(checks.other_us / self.core_count);

@@ -1,15 +1,12 @@
 //! The checks of admission. [`Mempool::check_batch`] does all that is slow, on any number of threads,
 //! and [`Mempool::commit_batch`] then needs the pool's write lock only to insert.
 
-use ahash::HashSet;
 use meterchain_chain::ChainState;
 use meterchain_crypto::TransactionVerifier;
-use meterchain_platform::{DiskPolicy, get_disk_policy};
-use meterchain_types::{LocalFault, Refusal, SignedTransaction, TransactionId, state_key};
+use meterchain_types::{LocalFault, Refusal, SignedTransaction, state_key};
 
 use crate::Mempool;
 use crate::deployments::is_deployment;
-use crate::disk_reads::{DiskAccess, load_keys};
 use crate::pool::{Pool, StateLimits};
 
 /// Who submitted a transaction.
@@ -66,8 +63,6 @@ pub(crate) struct CheckedBatch {
     height: u64,
     checks: Vec<Check>,
     stored_copies: Vec<StoredCopy>,
-    /// The ids of the transactions that [`DiskAccess::Defer`] has left unchecked. Their answers do not count.
-    pub deferred_ids: HashSet<TransactionId>,
 }
 
 impl Mempool {
@@ -77,9 +72,7 @@ impl Mempool {
         batch: &[(&SignedTransaction, Origin)],
         verifier: &TransactionVerifier,
     ) -> Vec<AdmissionResult> {
-        let checked = self.check_batch(batch, DiskAccess::Wait, |transactions| {
-            verifier.verify(transactions)
-        });
+        let checked = self.check_batch(batch, |transactions| verifier.verify(transactions));
         self.commit_batch(batch, checked).0
     }
 
@@ -87,7 +80,6 @@ impl Mempool {
     pub(crate) fn check_batch(
         &self,
         batch: &[(&SignedTransaction, Origin)],
-        mut disk_access: DiskAccess,
         verify_signatures: impl FnOnce(&[&SignedTransaction]) -> Vec<bool>,
     ) -> CheckedBatch {
         SignedTransaction::prefetch_all(batch.iter().map(|(transaction, _)| *transaction));
@@ -97,14 +89,9 @@ impl Mempool {
             .map(|(transaction, _)| check_not_pending(&pool, transaction))
             .unzip();
         drop(pool);
-        prefetch_accounts(&state, batch, &checks, disk_access);
-        let mut deferred_ids = HashSet::default();
+        prefetch_accounts(&state, batch, &checks);
         refine_checks(&mut checks, batch, |transaction, origin, _| {
-            let check = disk_access.run_check(|| check_against_state(&state, transaction, origin));
-            check.unwrap_or_else(|| {
-                deferred_ids.insert(transaction.id());
-                Err(AdmissionResult::Refused(Refusal::NotReady {}))
-            })
+            check_against_state(&state, transaction, origin)
         });
         let mut unverified = Vec::new();
         {
@@ -143,7 +130,6 @@ impl Mempool {
             height: state.header.height,
             checks,
             stored_copies,
-            deferred_ids,
         }
     }
 
@@ -252,20 +238,12 @@ fn check_room(
 }
 
 /// Brings the senders' accounts into the CPU cache. The misses of a batch of lookups overlap.
-fn prefetch_accounts(
-    state: &ChainState,
-    batch: &[(&SignedTransaction, Origin)],
-    checks: &[Check],
-    disk_access: DiskAccess,
-) {
+fn prefetch_accounts(state: &ChainState, batch: &[(&SignedTransaction, Origin)], checks: &[Check]) {
     let passed = batch.iter().zip(checks).filter(|(_, check)| check.is_ok());
     let keys =
         Vec::from_iter(passed.map(|((transaction, _), _)| state_key::account(&transaction.sender)));
     let keys = Vec::from_iter(keys.iter().map(|key| &key[..]));
-    match disk_access {
-        DiskAccess::Wait => load_keys(&state.state, &keys),
-        DiskAccess::Defer { .. } => state.state.visit_resident_values(&keys, |_, _, _| {}),
-    }
+    state.state.visit_resident_values(&keys, |_, _, _| {});
 }
 
 /// Applies `next_check` to each transaction that has passed so far.
@@ -315,9 +293,7 @@ fn check_against_state(
     };
     let (verdict, sponsored_us, last_valid_slot, is_revocation) =
         read_limits().unwrap_or_else(|fault: LocalFault| {
-            if get_disk_policy() != DiskPolicy::Missed {
-                tracing::error!(%fault, "admission cannot read the final state");
-            }
+            tracing::error!(%fault, "admission cannot read the final state");
             (Err(Refusal::NotReady {}), 0, 0, false)
         });
     let payer_us = match (verdict, origin) {

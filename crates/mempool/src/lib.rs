@@ -9,7 +9,6 @@ mod admission_control;
 mod checks;
 mod cpu_budget;
 mod deployments;
-mod disk_reads;
 mod entries;
 mod mempool;
 mod pending_bills;

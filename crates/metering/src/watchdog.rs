@@ -40,8 +40,6 @@ pub struct RunCost {
     pub reserved_fuel: u64,
     /// The run's [`CpuClock::work_ns`], plus `deferred_ns`.
     pub elapsed_ns: u64,
-    /// The part of `elapsed_ns` that is [`CpuClock::waited_ns`].
-    pub waited_ns: u64,
     /// The estimated time to hash and to store the run's writes.
     pub deferred_ns: u64,
     /// The disk reads that a run with a [`AbandonReason::PageMiss`] has started.
@@ -88,8 +86,6 @@ pub struct Watchdog<'a> {
     leader: Option<(RunKind, &'a dyn Fn() -> bool)>,
     /// The clock, and its reading at the start.
     stopwatch: Option<(&'a dyn CpuClock, u64)>,
-    /// [`CpuClock::waited_ns`] at the start of `stopwatch`.
-    start_waited_ns: u64,
     draw_stopwatch: Option<DrawStopwatch>,
     limit: Option<TimeLimit>,
     cost: RunCost,
@@ -107,7 +103,6 @@ impl<'a> Watchdog<'a> {
             is_cancelled,
             leader: None,
             stopwatch: None,
-            start_waited_ns: 0,
             draw_stopwatch: None,
             limit: None,
             cost: RunCost::default(),
@@ -126,7 +121,6 @@ impl<'a> Watchdog<'a> {
     /// Starts measuring the run, without limiting it.
     pub fn start_stopwatch(&mut self, clock: &'a dyn CpuClock) {
         self.stopwatch = Some((clock, clock.work_ns()));
-        self.start_waited_ns = clock.waited_ns();
     }
 
     /// Starts measuring the run, and limits it to `trial` and to the longest valid run.
@@ -183,9 +177,6 @@ impl<'a> Watchdog<'a> {
         });
         RunCost {
             elapsed_ns,
-            waited_ns: (self.stopwatch).map_or(0, |(clock, _)| {
-                clock.waited_ns().saturating_sub(self.start_waited_ns)
-            }),
             draw_ns,
             ..self.cost
         }
@@ -276,7 +267,7 @@ impl<'a> Watchdog<'a> {
         // Running other transactions before a second run would let them depend on the draw.
         match replace_disk_policy(DiskPolicy::Wait) {
             DiskPolicy::Missed => Err(AbandonReason::PageMiss),
-            DiskPolicy::Wait | DiskPolicy::Fail | DiskPolicy::Skip => Ok(()),
+            DiskPolicy::Wait | DiskPolicy::Fail => Ok(()),
         }
     }
 }

@@ -25,7 +25,5 @@ pub use peer_filter::{AllowAllPeers, PeerFilter};
 pub use process::{ProcessUsage, has_large_address_space, make_process_expendable};
 pub use speed_probe::OperationTimes;
 pub use thread_priority::lower_thread_priority;
-pub use work_clock::{
-    DiskPolicy, get_disk_policy, measure_wait, replace_disk_policy, wait_for_disk,
-};
+pub use work_clock::{DiskPolicy, measure_wait, replace_disk_policy, wait_for_disk};
 pub use worker_pool::{Job, WorkerPool};

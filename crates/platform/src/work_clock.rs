@@ -80,16 +80,8 @@ pub enum DiskPolicy {
     Wait,
     /// It only starts the disk read and fails, which changes the policy to [`Self::Missed`].
     Fail,
-    /// Like [`Self::Fail`], for a disk that has enough to do: it starts no read. It also fails for
-    /// what only the operating system has cached, because asking for that can start one.
-    Skip,
     /// Like [`Self::Fail`], after such a failure.
     Missed,
-}
-
-/// Returns the calling thread's policy.
-pub fn get_disk_policy() -> DiskPolicy {
-    DISK_POLICY.get()
 }
 
 /// Sets the calling thread's policy and returns the previous one.

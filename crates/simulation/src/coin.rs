@@ -96,10 +96,7 @@ impl DrawLog {
     }
 
     pub fn record_draw(&mut self, id: TransactionId, seed: Hash, first_byte: u8) {
-        // A dry run has no seed, so its random bytes say nothing about any block's.
-        if seed != Hash::ZERO
-            && let Some(draws) = self.pending_flips.get_mut(&id)
-        {
+        if let Some(draws) = self.pending_flips.get_mut(&id) {
             tracing::debug!(%id, is_loss = first_byte >= 128, "a flip draws");
             draws.insert(seed, first_byte >= 128);
         }

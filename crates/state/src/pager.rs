@@ -8,7 +8,6 @@ use std::{
     },
 };
 
-use meterchain_platform::{DiskPolicy, get_disk_policy};
 use meterchain_types::LocalFault;
 use parking_lot::{Mutex, RwLock};
 
@@ -171,9 +170,6 @@ impl Pager {
         &self,
         location: &Location,
     ) -> Result<Option<Vec<u8>>, LocalFault> {
-        if get_disk_policy() == DiskPolicy::Skip {
-            return Ok(None);
-        }
         let bytes = self.reader.try_read_page(location)?;
         self.read_count.fetch_add(bytes.is_some().into(), Relaxed);
         Ok(bytes)

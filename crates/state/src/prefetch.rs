@@ -57,7 +57,7 @@ impl<'a> PrefetchingReader<'a> {
     }
 
     /// Returns whether `key` can be read without waiting.
-    pub fn prefetch_key(&self, key: &[u8]) -> Result<bool, LocalFault> {
+    fn prefetch_key(&self, key: &[u8]) -> Result<bool, LocalFault> {
         // A write of the key will need its page of the hashed tree too.
         if let Some(root) = &self.state.trees.hashed {
             self.load_path(Commitment::Hashed, root.as_ref(), &Hash::of_bytes(key).0)?;

@@ -21,7 +21,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use meterchain_metering::{AbandonReason, RunCost, RunKind};
-use meterchain_platform::DiskPolicy;
 use meterchain_types::{LocalFault, Receipt};
 
 use self::graph::{Planner, is_one_chain};
@@ -32,7 +31,7 @@ use crate::batch::{Attempt, Batch};
 use crate::block_state::BlockState;
 use crate::commit_log::{Validation, WriteCounts};
 use crate::key_prediction::KeyPredictor;
-use crate::lookahead::{DryRun, Lookahead, MAX_STARTED_READ_COUNT};
+use crate::lookahead::{DryRun, Lookahead};
 use crate::open_block::SharedBlock;
 use crate::transaction_state::{Effects, TransactionState};
 use crate::versioned_map::{Position, Reader};
@@ -47,6 +46,8 @@ const SAMPLE_LENGTH: usize = 256;
 /// After a segment has failed, this many transactions are executed serially. Each further failure
 /// in a row doubles that.
 const MIN_SERIAL_LENGTH: usize = 128;
+/// A run with a page miss starts at most this many of its reads at once.
+const MAX_STARTED_READ_COUNT: u64 = 32;
 
 /// A run whose writes are published but not committed.
 struct FinishedRun<O> {
@@ -138,9 +139,7 @@ impl<B: Batch> Executor<B> {
             None => self.run_at_turn(index, is_cancelled)?,
         };
         self.pending = Some((index, effects));
-        if matches!(attempt.result, Err(AbandonReason::PageMiss))
-            && self.batch.get_disk_policy() != DiskPolicy::Skip
-        {
+        if matches!(attempt.result, Err(AbandonReason::PageMiss)) {
             let dry_run = DryRun::new(&self.block, &self.batch);
             let cost = dry_run.run_transaction(index, MAX_STARTED_READ_COUNT, &|_| is_cancelled());
             attempt.cost.started_read_count = cost.started_read_count.max(1);
@@ -285,7 +284,6 @@ impl<B: Batch> Executor<B> {
             });
             attempt = batch.check_and_run(index, block, &mut state, is_cancelled)?;
             attempt.cost.elapsed_ns = attempt.cost.elapsed_ns.saturating_add(stalled.elapsed_ns);
-            attempt.cost.waited_ns = attempt.cost.waited_ns.saturating_add(stalled.waited_ns);
             attempt.cost.draw_ns = attempt.cost.draw_ns.saturating_add(stalled.draw_ns);
         }
         let attempt = attempt.try_map(|run| batch.finish_run(index, run, false))?;

@@ -54,11 +54,6 @@ pub(crate) fn get_action_key(transaction: &Transaction) -> ActionKey {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Charge {
     pub cost_ns: u64,
-    /// The part of it in which the run has waited for the disk.
-    pub waited_ns: u64,
-    /// Whether a voter has run it. Its waits then do not make its action slow, because a leader overlaps
-    /// those reads, unless it takes the action for slow and runs its calls one by one.
-    pub is_replayed: bool,
     /// Whether the run was heavy and nobody pays for it.
     pub is_lost: bool,
     /// Whether the run was too slow for any block, which native code can remedy.
@@ -110,8 +105,6 @@ struct ActionAccount {
     call_count: f64,
     paid_count: f64,
     used_ns: f64,
-    /// The time for which its calls have waited for the disk, in a run or before it.
-    waited_ns: f64,
     lost_ns: f64,
     /// The senders whose first overrun was a call of this action.
     offender_count: f64,
@@ -137,8 +130,6 @@ pub(crate) struct Forecast {
     pub sender_used_ns: u64,
     /// The expected cost of a light run.
     pub light_cost_ns: u64,
-    /// Whether the action's calls wait for the disk so long that a dry run is worth its time.
-    pub needs_disk: bool,
     /// The time lost to the action, if several senders caused it.
     pub action_lost_ns: u64,
 }
@@ -167,8 +158,6 @@ impl Accounts {
     ) {
         let Charge {
             cost_ns,
-            waited_ns,
-            is_replayed,
             is_lost,
             is_too_slow,
             is_trial,
@@ -182,15 +171,12 @@ impl Accounts {
             && Lane::classify_size(transaction) == Lane::Light
             && let Some(action) = open_account(&mut self.actions, get_action_key(transaction))
         {
-            let action_ns = cost_ns.saturating_sub(waited_ns * u64::from(is_replayed));
-            let contribution_ns = action_ns.min(MAX_CONTRIBUTION_NS) as f64;
+            let contribution_ns = cost_ns.min(MAX_CONTRIBUTION_NS) as f64;
             action.call_count += 1.0;
             action.paid_count += f64::from(is_paid);
             action.used_ns += contribution_ns;
-            action.waited_ns += waited_ns.min(MAX_CONTRIBUTION_NS) as f64;
             action.lost_ns += if is_lost { contribution_ns } else { 0.0 };
-            action.offender_count +=
-                f64::from(action_ns >= MAX_LIGHT_COST_NS && sender.overrun_ns == 0);
+            action.offender_count += f64::from(is_overrun && sender.overrun_ns == 0);
         }
         if cost_ns >= SLOW_RUN_NS && !is_trial {
             let used_ns = self.get_action(transaction).used_ns + MIN_TRUSTED_NS;
@@ -215,14 +201,9 @@ impl Accounts {
         }
     }
 
-    /// Books time for which the disk worked for `transaction` in the background.
-    pub fn record_disk_time(&mut self, transaction: &Transaction, disk_ns: u64) {
-        if let Some(sender) = open_account(&mut self.senders, transaction.sender) {
-            if sender.used_ns < MAX_CONTRIBUTION_NS
-                && let Some(action) = self.actions.get_mut(&get_action_key(transaction))
-            {
-                action.waited_ns += disk_ns as f64;
-            }
+    /// Books time for which the disk worked for `sender` in the background.
+    pub fn record_disk_time(&mut self, sender: Name, disk_ns: u64) {
+        if let Some(sender) = open_account(&mut self.senders, sender) {
             sender.used_ns += disk_ns;
         }
     }
@@ -289,7 +270,6 @@ impl Accounts {
                 true => ((action.used_ns / action.call_count) as u64).min(MAX_LIGHT_COST_NS),
                 false => MAX_LIGHT_COST_NS,
             },
-            needs_disk: 2.0 * action.waited_ns > action.used_ns,
             action_lost_ns: if has_offenders {
                 action.lost_ns as u64
             } else {
@@ -318,18 +298,10 @@ impl Accounts {
                 call_count,
                 paid_count,
                 used_ns,
-                waited_ns,
                 lost_ns,
                 offender_count,
             } = action;
-            for value in [
-                call_count,
-                paid_count,
-                used_ns,
-                waited_ns,
-                lost_ns,
-                offender_count,
-            ] {
+            for value in [call_count, paid_count, used_ns, lost_ns, offender_count] {
                 *value -= *value / DECAY_DIVISOR as f64;
             }
             action.call_count >= 0.5

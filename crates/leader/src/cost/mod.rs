@@ -106,8 +106,6 @@ impl ReplayObserver for CostLedger {
         for (entry, run_cost) in entries.iter().zip(run_costs) {
             let charge = Charge {
                 cost_ns: compute_cost_ns(*run_cost, ResourceCost::of_entry(entry).bytes),
-                waited_ns: run_cost.waited_ns,
-                is_replayed: true,
                 planned_draw_ns: costs.record_draw(&entry.transaction, *run_cost),
                 is_paid: entry.receipt.outcome() != Outcome::Rejected,
                 ..Charge::default()

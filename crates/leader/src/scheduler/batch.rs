@@ -3,9 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use meterchain_chain::{
-    AbandonReason, BlockBuilder, BlockUsage, RunCost, RunReport, RunStatus, TrialLimit,
-};
+use meterchain_chain::{BlockBuilder, BlockUsage, RunCost, RunReport, RunStatus, TrialLimit};
 use meterchain_types::{LocalFault, Name, Outcome, ResourceCost, SignedTransaction};
 
 use super::limits::{LIGHT_LIMIT, Reputation, compute_heavy_limit};
@@ -38,10 +36,8 @@ pub(super) struct Item {
     pub share: Share,
     /// What its sender's usage in its queue counts for it, until a run replaces that.
     pub estimate_ns: u64,
-    /// The number of its runs that were dry or ended at a page miss.
+    /// The number of its runs that ended at a page miss.
     pub park_count: u8,
-    /// Whether it has not run yet, and would probably wait for the disk after its draw.
-    pub needs_dry_run: bool,
 }
 
 /// Candidates of one queue, to be run in one call of the builder.
@@ -55,10 +51,8 @@ pub struct Batch {
     pub(super) are_limited_contracts_slow: bool,
     /// See [`TrialLimit::max_draw_fuel`].
     pub(super) max_draw_fuel: u64,
-    /// The batch ends once it has started this many disk reads. With 0 it starts none, and goes on.
+    /// The batch ends once it has started this many disk reads.
     pub(super) max_read_count: u64,
-    /// Whether its candidates only get [dry runs](BlockBuilder::start_reads).
-    pub(super) is_dry: bool,
     pub(super) start_share: f64,
     pub(super) items: Vec<Item>,
     /// Those of `items`.
@@ -95,14 +89,9 @@ impl Batch {
             are_limited_contracts_slow: false,
             max_draw_fuel: u64::MAX,
             max_read_count,
-            is_dry: false,
             start_share: 0.0,
             items,
         }
-    }
-
-    pub(super) fn with_dry_runs(self, is_dry: bool) -> Self {
-        Self { is_dry, ..self }
     }
 
     /// Returns the candidates.
@@ -117,7 +106,7 @@ impl Batch {
         builder: &mut BlockBuilder,
         time_until_seal: Duration,
         mut is_limit_reached: impl FnMut(BlockUsage) -> bool,
-        mut is_late: impl FnMut() -> bool,
+        is_late: impl FnMut() -> bool,
     ) -> Result<ExecutedBatch, LocalFault> {
         let remaining_fuel = builder.get_usage().remaining_fuel;
         let limit = match self.queue {
@@ -139,28 +128,20 @@ impl Batch {
             );
             let estimate_ns: u64 = self.items.iter().map(|item| item.estimate_ns).sum();
             let (mut read_count, mut total_ns) = (0, 0);
-            let mut record_cost = |cost: RunCost| {
+            let is_limit_reached = |usage, cost: RunCost| {
                 let cost_ns = compute_cost_ns(cost, 0);
                 read_count += cost.started_read_count;
                 total_ns += cost_ns;
-                cost_ns >= MAX_LIGHT_COST_NS
+                is_limit_reached(usage)
+                    || cost_ns >= MAX_LIGHT_COST_NS
                     || total_ns >= 2 * estimate_ns + MAX_LIGHT_COST_NS
-                    || read_count >= self.max_read_count.max(1)
+                    || read_count >= self.max_read_count
             };
-            builder.set_disk_saturated(self.max_read_count == 0);
-            let (reports, mut entries) = if self.is_dry {
-                let should_stop = |cost| record_cost(cost) || is_late();
-                let reports = builder.start_reads(&self.transactions, limit, should_stop);
-                reached_count = reports.len();
-                (reports, [].iter())
-            } else {
-                let is_limit_reached = |usage, cost| record_cost(cost) | is_limit_reached(usage);
-                let report =
-                    builder.execute_within(&self.transactions, limit, is_limit_reached, is_late)?;
-                reached_count = self.transactions.len() - report.remaining.len();
-                (report.runs, report.entries.iter())
-            };
-            runs.extend(reports.into_iter().map(|report| {
+            let report =
+                builder.execute_within(&self.transactions, limit, is_limit_reached, is_late)?;
+            reached_count = self.transactions.len() - report.remaining.len();
+            let mut entries = report.entries.iter();
+            runs.extend(report.runs.into_iter().map(|report| {
                 let entry = (report.status == RunStatus::Included).then(|| entries.next());
                 let entry = entry.flatten();
                 let byte_count = entry.map_or(0, |entry| ResourceCost::of_entry(entry).bytes);
@@ -194,8 +175,7 @@ impl ExecutedBatch {
     pub(super) fn is_as_planned(&self) -> bool {
         self.reached_count == self.batch.items.len()
             && (self.runs.iter()).all(|run| {
-                run.cost_ns < MAX_LIGHT_COST_NS
-                    && run.report.status != RunStatus::Abandoned(AbandonReason::PageMiss)
+                run.cost_ns < MAX_LIGHT_COST_NS && run.report.cost.started_read_count == 0
             })
     }
 

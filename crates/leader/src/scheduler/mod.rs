@@ -57,6 +57,9 @@ const MAX_OVERRUN_NS: u64 = 160_000_000;
 /// [`FREQUENT_SENDER_NS`] of them gets no light run. It bounds a group that stays below every other limit.
 const MAX_LONG_RUNS_NS: u64 = 100_000_000;
 const FREQUENT_SENDER_NS: u64 = 1_000_000;
+/// The disk reads in progress beyond which only [`Share::Proven`] runs start: 32 ms at 3,000 IOPS.
+const MAX_READ_COUNT: u64 = 96;
+const MAX_PROVEN_READ_COUNT: u64 = 256;
 
 /// What the block has left.
 #[derive(Clone, Copy, Debug)]
@@ -172,7 +175,7 @@ impl Selector {
     }
 
     fn has_delayed_candidates(&self) -> bool {
-        !self.parking_lot.is_empty()
+        self.parking_lot.get_read_count() > 0
             || self.is_awaiting_parent && self.queues.count_lane(Lane::Heavy) > 0
     }
 
@@ -214,16 +217,8 @@ impl Selector {
         self.is_awaiting_parent = !room.is_parent_final && may_await_parent(room.time_until_seal);
         self.has_started_early |=
             room.is_parent_final && room.time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL;
-        if let Some((queue, items)) = self.parking_lot.take_loaded() {
-            return Some(Batch::new(
-                queue,
-                self.parking_lot.count_unclaimed_reads(),
-                items,
-            ));
-        }
-        if let Some(batch) = (self.take_parked_batch(room)).or_else(|| self.take_unstarted_batch())
-        {
-            return Some(batch.with_dry_runs(true));
+        if let Some(batch) = self.take_parked_batch(room) {
+            return Some(batch);
         }
         let [proven_ns, unproven_ns, excess_ns, heavy_ns, ..] = self.used_ns;
         let is_owed = |used_ns: u64| used_ns * (MIN_SHARE_DIVISOR - 1) <= proven_ns;
@@ -284,27 +279,12 @@ impl Selector {
         let mut costs = self.ledger.write_costs();
         let items = due.into_iter().map(|(parked, disk_ns)| {
             let item = parked.item;
-            (costs.accounts).record_disk_time(&item.candidate.transaction, disk_ns);
+            (costs.accounts).record_disk_time(item.candidate.transaction.sender, disk_ns);
             self.queues.items[queue as usize].correct_cost(item.flow, 0, disk_ns);
             self.used_ns[item.share as usize] += disk_ns;
             item
         });
-        let items = items.collect();
-        Some(Batch::new(
-            queue,
-            self.parking_lot.count_free_reads().max(1),
-            items,
-        ))
-    }
-
-    fn take_unstarted_batch(&mut self) -> Option<Batch> {
-        let (queue, items) =
-            (self.parking_lot).take_unstarted(!self.is_exhausted(Share::Excess))?;
-        Some(Batch::new(
-            queue,
-            self.parking_lot.count_free_reads(),
-            items,
-        ))
+        Some(Batch::new(queue, MAX_PROVEN_READ_COUNT, items.collect()))
     }
 
     /// Takes about a step's candidates of `share` in the fair order, and between them those of the
@@ -315,7 +295,14 @@ impl Selector {
         share: Share,
         room: &RemainingBudget,
     ) -> Option<Batch> {
-        let max_read_count = self.parking_lot.count_unclaimed_reads();
+        let max_read_count = match share {
+            Share::Proven => MAX_PROVEN_READ_COUNT,
+            _ => MAX_READ_COUNT,
+        }
+        .saturating_sub(self.parking_lot.get_read_count());
+        if max_read_count == 0 {
+            return None;
+        }
         let ledger = self.ledger.clone();
         let (costs, is_exhausted) = (ledger.read_costs(), self.is_exhausted(share));
         let is_in_share =
@@ -351,11 +338,7 @@ impl Selector {
                 }
             }
         }
-        // A batch is either dry or real, and the rest return to the front of the queue.
-        let is_dry = items.first()?.needs_dry_run;
-        let others = Vec::from_iter(items.extract_if(.., |item| item.needs_dry_run != is_dry));
-        self.queues.restore_items(queue, others.into_iter());
-        Some(Batch::new(queue, max_read_count, items).with_dry_runs(is_dry))
+        (!items.is_empty()).then(|| Batch::new(queue, max_read_count, items))
     }
 
     /// Appends `item` to `items` and returns its estimate, or else moves it to the heavy lane.
@@ -396,8 +379,9 @@ impl Selector {
     /// A sender's past rejections do not bound its next one, so each call starts with a light run.
     fn take_uncharged_batch(&mut self, room: &RemainingBudget) -> Option<Batch> {
         let (queue, share) = (Queue::Uncharged, Share::Uncharged);
-        let max_read_count = self.parking_lot.count_unclaimed_reads();
-        if self.is_awaiting_parent
+        let max_read_count = MAX_READ_COUNT.saturating_sub(self.parking_lot.get_read_count());
+        if max_read_count == 0
+            || self.is_awaiting_parent
             || self.is_exhausted(share)
             || self.uncharged_trial_ns >= MAX_UNCHARGED_TRIAL_NS
         {

@@ -119,7 +119,6 @@ impl Queues {
             share: Share::Proven,
             estimate_ns: estimate.cost_ns,
             park_count: 0,
-            needs_dry_run: forecast.needs_disk,
         };
         self.arrival_count += 1;
         items.push_to_flow(flow, estimate.cost_ns, rank, item);

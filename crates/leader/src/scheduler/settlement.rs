@@ -12,14 +12,7 @@ impl Selector {
     /// `used_share` is the block's after `executed`.
     pub(super) fn settle_batch(&mut self, mut executed: ExecutedBatch, used_share: f64) {
         let batch = &mut executed.batch;
-        let is_first_run = batch.items.first().is_some_and(|item| item.needs_dry_run);
-        let unreached = batch.items.drain(executed.reached_count..);
-        match batch.is_dry && !is_first_run {
-            true => unreached.for_each(|item| {
-                (self.parking_lot).park_item(item, batch.queue, 1, self.time_until_seal);
-            }),
-            false => (self.queues).restore_items(batch.queue, unreached),
-        }
+        (self.queues).restore_items(batch.queue, batch.items.drain(executed.reached_count..));
         let total_ns = executed.runs.iter().map(|run| run.cost_ns).sum::<u64>() as f64;
         let parallelism = executed.elapsed.map_or(1.0, |elapsed| {
             (total_ns / elapsed.as_nanos().max(1) as f64).clamp(1.0, self.thread_count as f64)
@@ -104,8 +97,6 @@ impl Selector {
                 transaction,
                 Charge {
                     cost_ns,
-                    waited_ns: run.report.cost.waited_ns,
-                    is_replayed: false,
                     is_lost,
                     is_too_slow,
                     is_paid: status == RunStatus::Included && !run.is_rejected,
@@ -119,21 +110,10 @@ impl Selector {
                 let item = Item {
                     candidate: item.candidate.clone(),
                     estimate_ns: 0,
-                    park_count: item.park_count + 1,
-                    needs_dry_run: false,
                     ..*item
                 };
-                let (queue, time_until_seal) = (batch.queue, self.time_until_seal);
-                match run.report.cost.started_read_count {
-                    0 if batch.is_dry => self.parking_lot.add_loaded(item, queue),
-                    _ if batch.max_read_count == 0 => {
-                        let used_ns = items.get_used_ns(item.flow);
-                        self.parking_lot.defer_item(item, queue, used_ns);
-                    }
-                    count => {
-                        (self.parking_lot).park_item(item, queue, count.max(1), time_until_seal)
-                    }
-                }
+                let read_count = run.report.cost.started_read_count;
+                (self.parking_lot).park_item(item, batch.queue, read_count, self.time_until_seal);
             }
             // No run in this block can end differently.
             RunStatus::Abandoned(AbandonReason::Upgrade) => {}
