@@ -9,7 +9,8 @@ use meterchain_state::{
 };
 use meterchain_types::LocalFault;
 
-/// Serves one background read at a time, and caches every page that it has read. Clones share it.
+/// Serves one background read at a time, and caches every page that it has read. A read that waits
+/// advances the clock to its end. Clones share it.
 #[derive(Clone, Default)]
 pub struct ColdDisk {
     time_ns: Arc<AtomicU64>,
@@ -55,7 +56,11 @@ impl ColdDisk {
 
 impl PageReader for ColdDisk {
     fn read_page(&self, location: &Location) -> Result<Vec<u8>, LocalFault> {
-        Ok(self.contents.lock().unwrap().pages[location.offset as usize].clone())
+        let contents = self.contents.lock().unwrap();
+        if let Some(end_time_ns) = contents.end_times_ns.get(&location.offset) {
+            self.time_ns.fetch_max(*end_time_ns, Ordering::Relaxed);
+        }
+        Ok(contents.pages[location.offset as usize].clone())
     }
 
     fn try_read_page(&self, location: &Location) -> Result<Option<Vec<u8>>, LocalFault> {

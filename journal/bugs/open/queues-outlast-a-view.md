@@ -53,6 +53,9 @@ With H, `competing_blocks_of_one_height_share_transactions_with_50000_pending` r
 None of this is in the code. The commit "Try to keep a thin link's queues from outlasting their view" has F, G and H with a test for each, and the next one reverts it. The next step is to trace F's effect on thin uplinks.
 H should matter on any link whose packets are held for over a second, which was not measured.
 
+**At 3 Mbit/s.** `large_receipt_for_a_distant_producer_cancels_no_draw` passes only with its present order of tasks. With one more task in each node that does nothing, it cancelled one loss, on links that were that slow from the start.
+That run was not traced. The commit "Try to keep the disk's queue full in a drop" adds such a task.
+
 **Why pacing is no fix.** Pacing needs a rate. A sender that has measured a fast link cannot know that it has slowed down until a burst is late, and a slow start for each burst would cost every block several round trips.
 A shaper that lets 3 KB pass at once would hide from the probe in the same way; that was not run. After the first late burst, the probes fail and the path stays on TCP.
 [The guarantee](../../../docs/reference/guarantees.md#what-a-draw-withstands) assumes that no queue holds packets for over 0.3 s. A deferred draw does not depend on that.

@@ -14,4 +14,8 @@ It was undone, because it executed fewer calls in an ordinary overload.
 **Why it is open.** No schedule serves more reads than the disk does, so this is [an overload](../fixed/scheduling/accepted-calls-expire-in-overload.md) whose capacity is the disk's.
 Reading a key's whole path at once would raise that capacity, but not remove the limit, and was not tried.
 
-**Test.** `known_issue_pool_accepts_no_more_reads_than_the_disk_can_do_before_the_expiry`, on a simulated disk.
+Other players are affected in two ways. A leader with 96 reads in progress starts no run of an unproven action, which the commit "Try to keep the disk's queue full in a drop" [ends](../../decisions/scheduling/cold-calls.md); the next one reverts it. And the pool's window gives
+busy senders the least room, whatever the pending calls wait for, while thousands of cold senders each look quiet.
+
+**Tests.** `known_issue_pool_accepts_no_more_reads_than_the_disk_can_do_before_the_expiry`, `known_issue_calls_that_need_no_read_pass_those_of_many_senders_that_wait_for_the_disk` and
+`known_issue_overload_of_the_disk_refuses_only_calls_that_need_it`, on a simulated disk.

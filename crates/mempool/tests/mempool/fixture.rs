@@ -64,6 +64,11 @@ const CONTRACT: &str = r#"(module
             (i32.store (i32.const 0) (i32.load (i32.const 8)))
             (i32.store (i32.const 4) (i32.sub (i32.load (i32.const 4)) (i32.const 1)))
             (br_if 0 (i32.load (i32.const 4)))))
+    (func (export "read_around_draw")
+        (drop (call $read_args (i32.const 8) (i32.const 8)))
+        (drop (call $get_row (i32.const 8) (i32.const 4) (i32.const 16) (i32.const 0)))
+        (call $draw (i64.const 1000000) (i32.const 1))
+        (drop (call $get_row (i32.const 12) (i32.const 4) (i32.const 16) (i32.const 0))))
     (func (export "read_scattered")
         (loop
             (drop (call $get_row (i32.const 0) (i32.const 4) (i32.const 8) (i32.const 0)))
