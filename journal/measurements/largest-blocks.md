@@ -16,7 +16,7 @@ Both shared three cores of a busy machine, with their data in tmpfs. A script re
 | `blocks import` | 332 | 1,062 |
 | The node that serves the catch-up | 380 | 785 |
 | The follower that catches up | 752 | 2,045 |
-| `blocks export`; the node that serves it | 263; 621 | Not measured |
+| `blocks export`; the node that serves it | 263; 621 | 602; 785 |
 
 No process came near the pack's 6.5 GB. All stayed within the 1.4 GB of a node at 4,000 calls a second, except the follower that caught up on 2.5 million events in each block. It needed the 2 GB that is
 documented for 40,000 calls a second, whose blocks are a ninth as large. Its peak was not traced. A producer that builds such blocks, and a machine with more cores, were not measured.
