@@ -7,6 +7,7 @@ use std::time::Duration;
 use meterchain_api::SyncPhase;
 use meterchain_network::{ISOLATED_DELAY, SyncStatus};
 use meterchain_types::SLOT_DURATION_US;
+use meterchain_types::timing::SLOT;
 
 use crate::wire::Round;
 
@@ -14,8 +15,9 @@ use crate::wire::Round;
 const STEADY_BLOCK_COUNT: u64 = 6;
 /// A producer is isolated once it has applied this many blocks without connections to a quorum.
 const ISOLATED_BLOCK_COUNT: u64 = 6;
-/// A shorter round trip to a quorum is ordinary distance, and must not affect the choice of parents.
-const MIN_REPORTED_DELAY: Duration = Duration::from_secs(1);
+/// A shorter round trip to a quorum is ordinary distance, and must not affect the choice of parents. A longer
+/// one keeps calls in transit for further slots, which a follower would otherwise take for a backlog.
+const MIN_REPORTED_DELAY: Duration = SLOT;
 /// Blocks for this many views above the highest certificate can have been proposed before a restart.
 const PROPOSED_VIEW_COUNT: u64 = 2;
 
@@ -239,6 +241,7 @@ mod tests {
             (15, None, (Current, 0)),
             (16, None, (Isolated, 60_000)),
             (17, Some(300), (Current, 0)),
+            (17, Some(900), (Current, 900)),
             (17, Some(8_000), (Current, 8_000)),
             (18, None, (Current, 0)),
         ] {
