@@ -54,3 +54,23 @@ fn voters_replay_during_the_round_trips_of_a_distant_quorum() {
     let latency_ms = run_checked(&scenario).get_window_latency_ms(22_000..28_000, 99);
     assert!(latency_ms <= 2_000, "{latency_ms} ms");
 }
+
+/// The load takes 72% of each producer's time.
+#[test]
+#[should_panic(expected = "known issue: a late chain stays late")]
+fn known_issue_loaded_chain_is_on_time_again_ten_seconds_after_a_short_pause() {
+    let mut scenario = Scenario {
+        topology: Topology::create_four_regions(),
+        transfers_per_second: 400,
+        transfer_bytes: 300,
+        transaction_time_us: 1_800,
+        ..Scenario::new(1, 7, 24_000)
+    };
+    let control_ms = run_checked(&scenario).get_window_latency_ms(18_000..22_000, 99);
+    scenario.add_fault(8_000, 600, [0, 2, 4, 6], Fault::Pause);
+    let latency_ms = run_checked(&scenario).get_window_latency_ms(18_000..22_000, 99);
+    assert!(
+        latency_ms <= control_ms + 500,
+        "known issue: a late chain stays late, with a p99 of {latency_ms} ms against {control_ms}"
+    );
+}
