@@ -60,4 +60,4 @@ That run was not traced. The commit "Try to keep the disk's queue full in a drop
 A shaper that lets 3 KB pass at once would hide from the probe in the same way; that was not run. After the first late burst, the probes fail and the path stays on TCP.
 [The guarantee](../../../docs/reference/guarantees.md#what-a-draw-withstands) assumes that no queue holds packets for over 0.3 s. A deferred draw does not depend on that.
 
-**Test.** `known_issue_first_large_receipt_after_a_fall_to_1_mbit_cancels_no_draw`.
+**Test.** `known_issue_first_large_receipt_after_a_fall_to_1_mbit_cancels_no_draw`. After an unrelated change none of its 40 seeds failed, while one of 33 others did. It therefore tries up to 200.

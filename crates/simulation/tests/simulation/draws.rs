@@ -133,12 +133,13 @@ fn large_receipt_for_a_distant_producer_cancels_no_draw_at_1_mbit() {
         .for_each(|seed| check_draws_beside_a_distant_producer(1_000, 0, seed));
 }
 
-/// The links slow down after their probes have passed. About one seed in eight fails.
+/// The links slow down after their probes have passed. Few seeds fail, and which do depends on the order of all messages.
 #[test]
 #[should_panic(expected = "cancelled draws")]
 fn known_issue_first_large_receipt_after_a_fall_to_1_mbit_cancels_no_draw() {
-    (1..=40)
+    (41..=200)
         .into_par_iter()
+        .chain(1..=40)
         .panic_fuse()
         .for_each(|seed| check_draws_beside_a_distant_producer(1_000, 2_500, seed));
 }
