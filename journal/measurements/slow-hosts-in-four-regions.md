@@ -80,7 +80,7 @@ No call was lost, and all state roots matched.
 | 0.5.0, east | 1,570 | 5,810; 5,180 | 1.2 | 0 |
 | 0.5.0, eu | Infinite | Refusals; refusals | 8.4 | 269,937 |
 
-The lost region's own players had single later seconds of 3.8 s in A and 4.1 s in C. Returning producers were current again after 28 to 45 s.
+The lost region's own players had single later seconds of 3.8 s in A and 4.1 s in C. Returning producers were current again after 23 to 47 s, except a stalled one in B, which was not after 73 s.
 
 **Five producers that cannot send.** With build A at 30,000 a second on other machines, west's producers could not send for 20 s. The longest gap in finality was 1.0 s, by the nodes' logs, against 12.7 s on 0.5.0. That is one run, whose generators' reports were lost.
 
